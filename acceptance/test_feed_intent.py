@@ -66,6 +66,23 @@ class FeedIntentTest(FeedTestCase):
             self.assert_covered(self.get_feed(), "primary", 1800, 1800 + HOUR_S)
         self.assertEqual(self.get_feed()["net_micros"], net_micros - credit_micros)
 
+    def test_releases_of_two_extensions_keep_a_moved_match(self) -> None:
+        self.book_feed()
+        for offset_s in (1200, 25 * HOUR_S):
+            extensions = [self.put_change(extends=self.feed_id, duration_s=1800) for _ in range(2)]
+            self.revise_feed(start=format_time(self.start_s + offset_s))
+            for extension in extensions:
+                self.call_api(200, "DELETE", f"reservations/{extension['request_id']}")
+            self.assert_covered(self.get_feed(), "primary", offset_s, offset_s + HOUR_S)
+
+    def test_release_of_shortened_extra_time_keeps_a_delayed_match(self) -> None:
+        self.book_feed()
+        extra = self.put_change(extends=self.feed_id, duration_s=1800)
+        self.revise_feed(start=format_time(self.start_s + 1800))
+        shorter = self.put_change(replaces=extra["request_id"], duration_s=900)
+        self.call_api(200, "DELETE", f"reservations/{shorter['request_id']}")
+        self.assert_covered(self.get_feed(), "primary", 1800, 1800 + HOUR_S)
+
     def test_duration_of_a_replacement_counts_from_the_start_before_a_reroute(self) -> None:
         start_s = int(time.time()) - 600
         self.book_feed(start=format_time(start_s))

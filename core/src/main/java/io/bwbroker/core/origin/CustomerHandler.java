@@ -1,11 +1,9 @@
 package io.bwbroker.core.origin;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
-import io.bwbroker.core.model.feed.FeedPlanner;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.NamedPart;
 import io.bwbroker.core.model.feed.Reservations;
@@ -18,9 +16,9 @@ import io.bwbroker.core.state.OpenReservations;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.FeedChange;
 import io.bwbroker.proto.Group;
-import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -120,9 +118,10 @@ public final class CustomerHandler {
                         Reply.Kind.CONFLICT, "request_id", "the reservation " + requestId + " is not confirmed");
             }
             loadPresentVersion(reservation, call, () -> {
-                Reservation remainder = planRemainder(Reservations.createKey(reservation));
-                if (remainder != null) {
-                    quotePartialRelease(remainder, call, () -> quoteRelease(customer, requestId, call));
+                PartialRelease partial =
+                        PartialRelease.planRelease(coordinator, getExisting(Reservations.createKey(reservation)));
+                if (partial != null) {
+                    partial.quote(call, () -> quoteRelease(customer, requestId, call));
                     return;
                 }
                 Reservation present = getPresentVersion(Reservations.createKey(reservation));
@@ -298,9 +297,15 @@ public final class CustomerHandler {
             Operation replacement = findOperation(state.findUndecidedReplacement(present));
             Transaction.Member change = findOperation(state.findUndecidedChange(
                     StoreKeys.createFeedKey(present.getCustomer(), Reservations.getFeedId(present))));
-            Reservation remainder = planRemainder(key);
-            if (remainder != null) {
-                startPartialRelease(remainder, call, () -> startRelease(key, call));
+            PartialRelease partial = PartialRelease.planRelease(coordinator, getExisting(key));
+            if (partial != null) {
+                Runnable retry = () -> startRelease(key, call);
+                if (!awaitRecoveredMembers(present.getCustomer(), present.getRequestId(), call, retry)
+                        && !awaitOtherChange(present.getCustomer(), present.getFeedId(), call, retry)
+                        && partial.plan().members().stream()
+                                .noneMatch(member -> awaitOtherChange(member, call, retry))) {
+                    partial.start(call, retry, ending -> answerAfterReleases(key, ending, call));
+                }
                 return;
             }
             Operation other = change == null || change.getTransaction().isDecided() ? replacement : change;
@@ -311,14 +316,24 @@ public final class CustomerHandler {
             coordinator.startRelease(Release.begin(log, present, environment.getDomainTimeMs() / 1000)
                     .build());
         }
+        List<Reservation> ending = new ArrayList<>(List.of(present));
+        if (!getExisting(key).getReplacedBy().isEmpty()
+                || !present.getOriginalRequestId().isEmpty()) {
+            NamedPart.listPresentVersions(coordinator.getFeeds().getFeed(present), getExisting(key)).stream()
+                    .filter(version -> version.getPhase() == Reservation.Phase.RELEASING)
+                    .forEach(ending::add);
+        }
+        answerAfterReleases(key, ending, call);
+    }
+
+    /** Answers with the reservation of {@code key}, once it and {@code ending} are released. */
+    private void answerAfterReleases(ByteString key, List<Reservation> ending, PendingCall<Reservation> call) {
+        List<ByteString> keys = Stream.concat(ending.stream().map(Reservations::createKey), Stream.of(key))
+                .toList();
         call.onTimeout(() -> call.completeAfterBarrier(new Reply.Success<>(getExisting(key).toBuilder()
-                .setReleasePending(Stream.of(key, Reservations.createKey(present))
-                        .anyMatch(part -> getExisting(part).getPhase() != Reservation.Phase.RELEASED))
+                .setReleasePending(findUnreleased(keys) != null)
                 .build())));
-        awaitRelease(
-                Reservations.createKey(present),
-                call,
-                () -> awaitRelease(key, call, () -> call.completeAfterBarrier(new Reply.Success<>(getExisting(key)))));
+        awaitReleases(keys, call, () -> call.completeAfterBarrier(new Reply.Success<>(getExisting(key))));
     }
 
     /** Returns whether the feed still asks for the leg of the backup {@code released}, of which a termination has left nothing. */
@@ -347,92 +362,33 @@ public final class CustomerHandler {
                 .build());
     }
 
-    /** Returns the undecided reservation that must stay when the one with {@code key} is released, or null if nothing stays. */
-    private @Nullable Reservation planRemainder(ByteString key) {
-        Reservation named = getExisting(key);
-        if (named.getReplacedBy().isEmpty()) {
-            return null;
-        }
-        long nowMs = environment.getDomainTimeMs();
-        FeedState feed = coordinator.getFeeds().getFeed(named);
-        NamedPart part = NamedPart.resolve(feed, named);
-        return part.hasOtherTime(nowMs / 1000)
-                ? new FeedPlanner(feed, nowMs / 1000)
-                        .planRemainder(part, coordinator.createRequestId(named.getCustomer(), "revision-"))
-                        .setArrivalMs(nowMs)
-                        .build()
-                : null;
-    }
-
-    /** Runs {@code retry} once {@code remainder} has replaced the reservation that it is a part of. */
-    private void startPartialRelease(Reservation remainder, PendingCall<Reservation> call, Runnable retry) {
-        RequestQueue.Permit permit = awaitOtherChange(remainder, call, retry)
-                ? null
-                : coordinator.getFlowControl().admitSetups(call, remainder, 1, retry);
-        if (permit != null) {
-            coordinator
-                    .startTransaction(null, List.of(remainder), permit)
-                    .getMembers()
-                    .getFirst()
-                    .addListener(
-                            call,
-                            outcome -> call.runHandler(() -> {
-                                checkRemainder(outcome);
-                                retry.run();
-                            }));
-        }
-    }
-
-    /** Answers with the reservation that {@code remainder} would replace. Each credit is less that domain's new charge. */
-    private void quotePartialRelease(Reservation remainder, PendingCall<Reservation> call, Runnable retry) {
-        RouteSearch search = resolver.createRouteSearch(remainder);
-        RequestQueue.Permit permit = coordinator.getFlowControl().admitQuotes(call, remainder, 1, retry);
-        if (permit == null) {
+    private void awaitReleases(List<ByteString> keys, PendingCall<Reservation> call, Runnable onReleased) {
+        Reservation unreleased = findUnreleased(keys);
+        if (unreleased == null) {
+            onReleased.run();
             return;
         }
-        Reservation old = Objects.requireNonNull(coordinator.getFeeds().findReplaced(remainder));
-        Quote quote = new Quote(coordinator, remainder, search, permit);
-        quote.addListener(
-                call,
-                quoted -> call.runHandler(() -> {
-                    checkRemainder(quoted);
-                    Reservation.Builder preview = Release.beginReplacement(
-                                    log, old, quoted, Lists.transform(quoted.getHopsList(), Hop::getOffer))
-                            .clearReplacedBy();
-                    for (int i = 0; i < preview.getHopsCount(); i++) {
-                        preview.getHopsBuilder(i)
-                                .setCreditMicros(preview.getHops(i).getCreditMicros()
-                                        - quoted.getHops(i).getChargeMicros());
-                    }
-                    call.succeed(preview.build());
-                }));
-        coordinator.startNegotiation(quote);
+        Operation operation = Reservations.isBooked(unreleased)
+                ? coordinator
+                        .getPendingReleases()
+                        .resumeFeed(unreleased.getCustomer(), Reservations.getFeedId(unreleased))
+                : coordinator.startRelease(unreleased);
+        Objects.requireNonNull(operation, "a booked reservation has no pending release")
+                .addListener(call, _ -> awaitReleases(keys, call, onReleased));
     }
 
-    private static void checkRemainder(Reservation outcome) {
-        if (!Reservations.wasConfirmed(outcome)) {
-            throw new InvalidInputException(
-                    RerouteFailures.isTransient(outcome.getRefusal()) ? Reply.Kind.UNAVAILABLE : Reply.Kind.INVALID,
-                    "request_id",
-                    "a revision has merged this extra time into "
-                            + outcome.getRequest().getReplaces() + ", which cannot be shortened: "
-                            + outcome.getRefusal().getDetail());
-        }
-    }
-
-    private void awaitRelease(ByteString key, PendingCall<Reservation> call, Runnable onReleased) {
-        Reservation reservation = getExisting(key);
-        if (reservation.getPhase() == Reservation.Phase.RELEASED) {
-            onReleased.run();
-        } else {
-            coordinator.startRelease(reservation).addListener(call, _ -> awaitRelease(key, call, onReleased));
-        }
+    private @Nullable Reservation findUnreleased(List<ByteString> keys) {
+        return keys.stream()
+                .map(this::getExisting)
+                .filter(reservation -> reservation.getPhase() != Reservation.Phase.RELEASED)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns the reservation with {@code key}, or the last replacement that the origin has made of it, unless that is released. */
     private Reservation getPresentVersion(ByteString key) {
         Reservation reservation = getExisting(key);
-        return reservation.getReplacedBy().isEmpty()
+        return reservation.getReplacedBy().isEmpty() && !reservation.hasGroupRelease()
                 ? reservation
                 : NamedPart.resolve(coordinator.getFeeds().getFeed(reservation), reservation)
                         .present();

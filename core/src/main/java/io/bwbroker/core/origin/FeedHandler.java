@@ -7,7 +7,6 @@ import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.names.Identifiers;
-import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedChange;
@@ -62,7 +61,6 @@ public record FeedHandler(Coordinator coordinator, CustomerHandler customers, Gr
                         customer, Revisions.createGroupId(feed.feed().getFeedId(), revisionId), call));
     }
 
-    /** Quotes the new reservations in turn, each beside the load of those before it. */
     public void quoteRevision(String customer, String feedId, FeedRevision revision, PendingCall<FeedStatus> call) {
         FeedRevision normalized = RequestSyntax.normalizeRevision(revision);
         loadFeed(customer, feedId, Reply.Kind.NOT_FOUND, call, feed -> {
@@ -76,21 +74,13 @@ public record FeedHandler(Coordinator coordinator, CustomerHandler customers, Gr
                             .map(this::previewRelease)
                             .mapToLong(Reservations::sumCreditsMicros)
                             .sum());
-            if (plan.members().isEmpty()) {
-                call.completeAfterBarrier(new Reply.Success<>(quote.build()));
-                return;
-            }
-            RequestQueue.Permit permit = coordinator
-                    .getFlowControl()
-                    .admitQuotes(
-                            call, plan.members().getFirst(), 1, () -> quoteRevision(customer, feedId, revision, call));
-            if (permit != null) {
-                Diversity diversity = new Diversity(
-                        coordinator.getFeeds(),
-                        plan.members(),
-                        Lists.transform(plan.releases(), Reservation::getRequestId));
-                quoteNextMember(diversity, quote, permit, call);
-            }
+            new PlanQuote(
+                            coordinator,
+                            plan,
+                            call,
+                            quoted -> call.completeAfterBarrier(new Reply.Success<>(
+                                    quote.addAllReservations(quoted).build())))
+                    .start(() -> quoteRevision(customer, feedId, revision, call));
         });
     }
 
@@ -143,38 +133,6 @@ public record FeedHandler(Coordinator coordinator, CustomerHandler customers, Gr
         Reservation current =
                 Objects.requireNonNull(coordinator.getLog().findReservation(Reservations.createKey(releasing)));
         return current.getPhase() == Reservation.Phase.RELEASING ? coordinator.startRelease(current) : null;
-    }
-
-    private void quoteNextMember(
-            Diversity diversity, FeedStatus.Builder result, RequestQueue.Permit permit, PendingCall<FeedStatus> call) {
-        List<Reservation> members = diversity.getMembers();
-        Reservation member = members.get(result.getReservationsCount());
-        List<Route> primaryRoutes = diversity.listPrimaries(member).stream()
-                .map(members::indexOf)
-                .filter(index -> index < result.getReservationsCount())
-                .map(index -> Reservations.getRoute(result.getReservations(index)))
-                .toList();
-        boolean hasBackup = members.stream()
-                .anyMatch(other -> diversity.listPrimaries(other).contains(member));
-        Quote quote = new Quote(
-                coordinator,
-                member.toBuilder()
-                        .setRequestId(CustomerHandler.QUOTE_REQUEST_ID)
-                        .build(),
-                coordinator.getResolver().createRouteSearch(member, diversity, primaryRoutes, hasBackup),
-                permit);
-        if (members.size() > 1) {
-            quote.setSiblingLoads(new QuotedLoads(coordinator, members, result.getReservationsList()));
-        }
-        quote.addListener(call, quoted -> {
-            result.addReservations(quoted);
-            if (quoted.hasRefusal() || result.getReservationsCount() == members.size()) {
-                call.succeed(result.build());
-            } else {
-                call.runHandler(() -> quoteNextMember(diversity, result, permit, call));
-            }
-        });
-        coordinator.startNegotiation(quote);
     }
 
     private Reservation previewRelease(Reservation booked) {

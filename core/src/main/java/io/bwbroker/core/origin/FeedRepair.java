@@ -3,7 +3,6 @@ package io.bwbroker.core.origin;
 import com.google.common.collect.Maps;
 import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.FeedEditor;
-import io.bwbroker.core.model.feed.FeedPlanner;
 import io.bwbroker.core.model.feed.FeedReplay;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.LegacyMembers;
@@ -229,8 +228,7 @@ final class FeedRepair {
         // adc90eb sets neither `deleted` nor `migrated`.
         boolean mayBeDeleted =
                 rowsById.values().stream().noneMatch(row -> Reservations.isUnreleased(row) || row.getMigrated());
-        return rowsById.values().stream()
-                        .anyMatch(row -> row.hasIntent() || row.hasGroupRelease() || FeedPlanner.isRemainder(row))
+        return rowsById.values().stream().anyMatch(row -> row.hasIntent() || row.hasGroupRelease())
                 || revisions.stream()
                         .anyMatch(revision -> revision.getSerializedSize() > 0 && !Revisions.hasOnlyTerms(revision))
                 || storedFeedsById.values().stream()

@@ -5,6 +5,7 @@ import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.feed.BackupLegs;
+import io.bwbroker.core.model.feed.ExtraTimes;
 import io.bwbroker.core.model.feed.FeedPlanner;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.NamedPart;
@@ -113,6 +114,9 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                         inheritLabels(assigned, feed.feed().getLabelsMap());
                         if (joinedLegs.add(List.of(assigned.getFeedId(), legId))) {
                             assigned.setLegId(legId);
+                            if (feed.getIntent().containsBackups(legId) && backup.getStartS() > feeds.getNowS()) {
+                                ExtraTimes.markExtraTime(assigned, feed.getIntent());
+                            }
                         }
                     }
                 } else if (!lacksFeed(sibling)) {
@@ -201,7 +205,7 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         ReservationRequest request = Requests.getEffective(reservation);
         return request.hasPath()
                 || (request.hasExtendedRequestId() && !reservation.getMayShareLinks())
-                || FeedPlanner.isRemainder(reservation)
+                || reservation.getRemainder()
                 // Its price limit counts on the credit that the domains of this path have quoted.
                 || (reservation.getRequest().getReroute() && reservation.hasReplacedCreditMicros());
     }
@@ -244,6 +248,11 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                     old == null || reservation.getPathCount() > 0 ? reservation.getPathList() : old.getPathList(),
                     destinationDomain,
                     exclusions);
+        }
+        if (reservation.getRemainder()) {
+            // It keeps a path that is booked, even one that the customer has let another leg share.
+            return new RouteSearch(
+                    state, environment, destinationDomain, fixedRoute, null, Exclusions.NONE, /* protectable= */ false);
         }
         Exclusions diverse = addRoutes(addRoutes(exclusions, primaryRoutes), diversity.listBookedRoutes(reservation));
         // A primary that must move leaves its backups their paths, and so their prices, if it can.
@@ -370,6 +379,7 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                 .setMbps(Reservations.isPrimary(base) ? leg.getMbps() : last.getMbps())
                 .addAllPath(last.getPathList());
         setInterval(reservation, request, startS);
+        ExtraTimes.markExtraTime(reservation, feed.getIntent());
         reservation.setMayShareLinks(!Reservations.hasSites(last, leg)
                 || !listFailedLinks(last, reservation).isEmpty());
         inheritLabels(
@@ -396,8 +406,11 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         if (feed.feed().getReleased() && feed.feed().getDeleted()) {
             throw createReleasedError("replaces", feed);
         }
-        NamedPart part = NamedPart.resolve(feed, named);
+        NamedPart part = NamedPart.resolveReplaced(feed, named);
         Reservation old = part.present();
+        if (!Reservations.getOriginalId(old).equals(Reservations.getOriginalId(named))) {
+            throw createReleasedError("replaces", named);
+        }
         ReservationRequest request =
                 sent.toBuilder().setReplaces(old.getRequestId()).build();
         reservation
@@ -419,24 +432,36 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                 request.hasDurationS() || request.hasEndS()
                         ? request
                         : request.toBuilder()
-                                .setDurationS(old.getEndS() - part.startS())
+                                .setDurationS(part.endS() - part.startS())
                                 .build(),
                 request.hasStartS() ? request.getStartS() : part.startS());
+        ExtraTimes.replaceExtraTime(reservation, part, feed.getIntent());
         if (part.hasOtherTime(nowS)) {
-            if (reservation.getStartS() != part.startS()
-                    || !Reservations.getLeg(reservation.build()).equals(Reservations.getLeg(old))) {
-                throw new InvalidInputException(
-                        "replaces",
-                        "a revision has merged " + named.getRequestId() + " into " + old.getRequestId()
-                                + ", so its start, sites and bandwidth cannot change alone");
-            }
-            reservation.setStartS(old.getStartS());
+            keepOtherTime(reservation, part);
         }
         boolean running = old.getStartS() <= nowS && nowS < old.getEndS();
         if (running || (reservation.getStartS() >= old.getStartS() && reservation.getStartS() < old.getEndS())) {
             // The old reservation has delivered the time until now, and stays charged for it.
             reservation.setStartS(Math.max(reservation.getStartS(), nowS));
         }
+    }
+
+    /** Gives {@code replacement}, which has the new interval of the extra time {@code part}, the interval of the reservation that it replaces. */
+    private static void keepOtherTime(Reservation.Builder replacement, NamedPart part) {
+        Reservation old = part.present();
+        boolean endsTogether = part.endS() == old.getEndS();
+        boolean changesEnd = replacement.getEndS() != part.endS();
+        boolean changesLeg = !Reservations.getLeg(replacement.build()).equals(Reservations.getLeg(old));
+        if (replacement.getStartS() != part.startS()
+                || (changesLeg && !(endsTogether && part.startS() <= old.getStartS()))
+                || (changesEnd && !(endsTogether && replacement.getEndS() > old.getStartS()))) {
+            throw new InvalidInputException(
+                    "replaces",
+                    "a revision has moved the extra time " + part.named().getRequestId() + ", so this change of "
+                            + old.getRequestId()
+                            + " would affect other time; release the extra time, or revise the feed");
+        }
+        replacement.setStartS(old.getStartS()).setEndS(changesEnd ? replacement.getEndS() : old.getEndS());
     }
 
     private static void inheritLabels(Reservation.Builder reservation, Map<String, String> labels) {

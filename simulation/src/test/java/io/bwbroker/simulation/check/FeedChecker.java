@@ -4,7 +4,9 @@ import static com.google.common.base.Verify.verify;
 
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.proto.Event;
+import io.bwbroker.proto.ExtraTime;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedLeg;
@@ -14,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Checks the extensions, releases and events of one origin's feeds. Of a feed's row it trusts only the intent and the release. */
@@ -85,32 +88,50 @@ final class FeedChecker {
             }
             if (reservation.getRequest().hasExtendedRequestId()) {
                 checkExtension(reservation);
-            } else if (!reservation.getRequestedReplaces().isEmpty()) {
+            } else if (!reservation.getRequestedReplaces().isEmpty()
+                    || (reservation.getRequest().hasReplaces()
+                            && reservation.getOriginalRequestId().isEmpty()
+                            && getReservation(reservation.getRequest().getReplaces())
+                                    .hasExtraTimes())) {
                 checkIndirectReplacement(reservation);
             }
         }
     }
 
-    /** A reroute or a revision of a running reservation does not move its start, and no revision lengthens extra time. */
+    /** A reroute or a revision of a running reservation does not move its start. Extra time counts from its own start. */
     private void checkIndirectReplacement(Reservation replacement) {
-        Reservation named = getReservation(replacement.getRequestedReplaces());
+        Reservation named = getReservation(Requests.getSent(replacement).getReplaces());
         Reservation old = getReservation(replacement.getRequest().getReplaces());
-        long feedStartS = feedsById.get(replacement.getFeedId()).getIntent().getStartS();
+        FeedIntent intent = feedsById.get(replacement.getFeedId()).getIntent();
+        long feedStartS = intent.getStartS();
         long startS = old.getStartS();
         if (old.getStartS() <= old.getArrivalMs() / 1000 && feedStartS < startS) {
-            startS = feedStartS < named.getStartS() && named.getStartS() <= startS ? named.getStartS() : feedStartS;
+            startS = feedStartS < named.getStartS()
+                            && named.getStartS() <= startS
+                            && old.getStartMoveCount() == named.getStartMoveCount()
+                    ? named.getStartS()
+                    : feedStartS;
         }
-        boolean addedByRevision = named.hasIntent()
-                && !named.getRequest().hasReplaces()
-                && named.getStartS() > Math.max(named.getIntent().getStartS(), named.getArrivalMs() / 1000);
-        if (named.getRequest().hasExtendedRequestId() || addedByRevision) {
-            startS = Math.max(startS, named.getStartS() + old.getEndS() - named.getEndS());
+        if (!named.getExtraTimes().getMerged() && findOwnExtraTime(named).isPresent()) {
+            startS = findOwnExtraTime(old).map(time -> time.getStartS() + intent.getShiftS()).stream()
+                    .reduce(startS, Math::max);
+            if (startS > old.getStartS()
+                    && findOwnExtraTime(old).orElseThrow().getEndS() + intent.getShiftS() > old.getEndS()) {
+                verify(replacement.getEndS() == old.getEndS(), "%s changes time that is not its own", replacement);
+                return;
+            }
         }
         verify(
                 replacement.getEndS() == RequestChecker.computeEndS(replacement.getRequest(), startS, old.getEndS()),
                 "%s does not count its time from start_s=%s",
                 replacement,
                 startS);
+    }
+
+    private static Optional<ExtraTime> findOwnExtraTime(Reservation reservation) {
+        return reservation.getExtraTimes().getEntriesList().stream()
+                .filter(time -> !time.hasChainHash())
+                .findFirst();
     }
 
     private Reservation getReservation(String requestId) {

@@ -26,7 +26,7 @@ class FeedIntentModelTest {
     private long expectedMbps = 1_000;
     private boolean expectsBackup;
 
-    /** The request ID of the primary's last extension, which is 1,800 s long. It is empty once that is released or has been cut. */
+    /** The request ID of the primary's last extension, which is 1,800 s long. It is empty once that is released or no longer the last. */
     private String extraId = "";
 
     static IntStream listSeeds() {
@@ -125,7 +125,6 @@ class FeedIntentModelTest {
         switch (random.nextInt(4)) {
             case 0 -> {
                 long startS = Math.max(feeds.getNowS(), expectedStartS + 900L * random.nextInt(-2, 6));
-                extraId = startS < expectedStartS ? "" : extraId;
                 expectedEndS += startS - expectedStartS;
                 expectedStartS = startS;
                 revision.setStartS(startS);

@@ -66,6 +66,78 @@ class NamedPartTest {
     }
 
     @Test
+    void releaseOfShortenedExtraTimeKeepsADelayedMatch() {
+        reserveDelayedMatch(false, 1_800);
+        feeds.reserve("short", createReplacement("extra").setDurationS(600));
+
+        feeds.awaitReply(feeds.scenario.release("short")).getValue();
+
+        assertThat(feeds.getFeed().getIntent().getEndS()).isEqualTo(START_S + 1_800 + 3_600);
+        feeds.assertWhole();
+    }
+
+    @Test
+    void replacementOfExtraTimeThatAnotherReservationCarriesIsRejected() {
+        reserveTwoDelayedExtensions();
+
+        assertThat(RestoreTest.getFailureKind(feeds.scenario.reserve(
+                        "short", createReplacement("extra").setDurationS(600))))
+                .isEqualTo(Reply.Kind.INVALID);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"extra", "penalties"})
+    void idOfAStretchedReservationStandsForAllThatRemainsOfIt(String releasedId) {
+        reserveTwoDelayedExtensions();
+        String stretchedId = feeds.listLive(false).getLast().getRequestId();
+
+        feeds.awaitReply(feeds.scenario.release(releasedId)).getValue();
+        feeds.awaitReply(feeds.scenario.release(stretchedId)).getValue();
+
+        assertThat(feeds.getFeed().getIntent().getEndS()).isEqualTo(START_S + 5_400);
+        feeds.assertWhole();
+    }
+
+    @Test
+    void releaseOfARevisionsReservationFollowsThatOfItsExtraTime() {
+        feeds.reserve("feed", createRequest());
+        feeds.extend("extra", "feed");
+        feeds.revise(FeedRevision.newBuilder().setEndS(START_S + 9_000));
+
+        feeds.awaitReply(feeds.scenario.release("extra")).getValue();
+
+        feeds.awaitReply(feeds.scenario.release("feed:r0")).getValue();
+
+        assertThat(feeds.listLive(false)).extracting(Reservation::getRequestId).containsExactly("feed");
+    }
+
+    @Test
+    void durationOfAReplacementCountsFromAStartThatWasMovedEarlier() {
+        long startS = feeds.getNowS() + 3;
+        feeds.reserve("feed", createRequest().setStartS(startS));
+        feeds.revise(FeedRevision.newBuilder().setStartS(startS - 600));
+        feeds.scenario.runForMs(5_000);
+        feeds.revise(FeedRevision.newBuilder().setMbps(2_000));
+
+        assertThat(feeds.reserve("short", createReplacement("feed").setDurationS(3_000))
+                        .getEndS())
+                .isEqualTo(startS + 2_400);
+    }
+
+    @Test
+    void releaseOfExtraTimeThatAShorteningHasRemovedKeepsLaterExtraTime() {
+        reserveTwoDelayedExtensions();
+        feeds.revise(FeedRevision.newBuilder().setDurationS(3_600));
+        feeds.extend("again", "feed");
+
+        feeds.awaitReply(feeds.scenario.release("extra")).getValue();
+        feeds.awaitReply(feeds.scenario.release("penalties")).getValue();
+
+        assertThat(feeds.getFeed().getIntent().getEndS()).isEqualTo(START_S + 3_000 + 5_400);
+        feeds.assertWhole();
+    }
+
+    @Test
     void extensionTakesTheFeedIdAfterADelayHasReleasedTheFirstReservation() {
         reserveDelayedMatch(false, 3_600);
 
@@ -111,6 +183,13 @@ class NamedPartTest {
         }
         feeds.revise(FeedRevision.newBuilder().setStartS(START_S + delayS));
         return byRevision ? "feed:r0" : "extra";
+    }
+
+    private void reserveTwoDelayedExtensions() {
+        feeds.reserve("feed", createRequest());
+        feeds.extend("extra", "feed");
+        feeds.extend("penalties", "feed");
+        feeds.revise(FeedRevision.newBuilder().setStartS(START_S + 3_000));
     }
 
     /** Returns the start of the feed. */

@@ -9,6 +9,7 @@ import com.google.common.collect.TreeRangeSet;
 import com.google.common.math.LongMath;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.Requests;
+import io.bwbroker.proto.ExtraTimeList;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedLeg;
@@ -17,8 +18,11 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -74,12 +78,10 @@ public final class FeedPlanner {
                 }
             }
         }
-        return new Plan(
-                intent,
-                members,
-                state.listLive(nowS).stream()
-                        .filter(live -> !usedIds.contains(live.getRequestId()))
-                        .toList());
+        List<Reservation> releases = state.listLive(nowS).stream()
+                .filter(live -> !usedIds.contains(live.getRequestId()))
+                .toList();
+        return new Plan(intent, adoptExtraTimes(members, releases, intent), releases);
     }
 
     /** Returns the reservations that another path would help, primaries first. No path avoids an access link. */
@@ -108,7 +110,8 @@ public final class FeedPlanner {
         Reservation.Builder reroute = createReservation(
                         new Part(old, Math.max(nowS, old.getStartS()), old.getEndS()),
                         old.getLegId(),
-                        Reservations.getLeg(old))
+                        Reservations.getLeg(old),
+                        state.getIntent())
                 .setBookedMicros(bookedMicros)
                 .setSpentMicros(spentMicros)
                 .setMayShareLinks(Reservations.isImpaired(old, nowS) && !isCarriedByOtherLegs(old));
@@ -117,22 +120,118 @@ public final class FeedPlanner {
         return reroute.build();
     }
 
-    /** Returns the replacement {@code requestId} that keeps, on the same path, the time that precedes {@code released} in its reservation. */
-    public Reservation.Builder planRemainder(NamedPart released, String requestId) {
-        Reservation old = released.present();
-        Reservation.Builder remainder = createReservation(
-                new Part(old, Math.max(nowS, old.getStartS()), released.startS()),
-                old.getLegId(),
-                Reservations.getLeg(old));
-        remainder.getEffectiveRequestBuilder().clearMaxPriceMicros();
-        // It starts a chain of its own, so that a repeated release does not apply to it.
-        return remainder.setRequestId(requestId).setOriginalRequestId(requestId).setMayShareLinks(degraded.get());
+    /** Removes the time of {@code released} from its leg. The members keep, on the same paths, the other time of the affected reservations. */
+    public Plan planRelease(NamedPart released) {
+        if (!released.isExtraTime()) {
+            return new Plan(
+                    state.getIntent(),
+                    List.of(),
+                    NamedPart.listPresentVersions(state, released.named()).stream()
+                            .filter(Reservations::isUnreleased)
+                            .toList());
+        }
+        Reservation present = released.present();
+        List<Reservation> untouched = new ArrayList<>();
+        long startS = Math.max(nowS, released.startS());
+        Range<Long> releasedTime = Range.closedOpen(startS, Math.max(startS, released.endS()));
+        List<Part> parts = new ArrayList<>();
+        List<Reservation> releases = new ArrayList<>();
+        long keptEndS = released.startS() <= nowS ? nowS : 0;
+        for (Reservation booked : state.listBooked(present.getLegId())) {
+            RangeSet<Long> keptTime = TreeRangeSet.create(List.of(
+                    Range.closedOpen(Math.clamp(nowS, booked.getStartS(), booked.getEndS()), booked.getEndS())));
+            if (!keptTime.intersects(releasedTime) && !booked.getRequestId().equals(present.getRequestId())) {
+                keptEndS = Math.max(keptEndS, state.overlapsInterval(booked) ? booked.getEndS() : 0);
+                untouched.add(booked);
+                continue;
+            }
+            keptTime.remove(releasedTime);
+            if (keptTime.isEmpty()) {
+                releases.add(booked);
+            } else {
+                keptEndS = Math.max(keptEndS, keptTime.span().upperEndpoint());
+                keptTime.asRanges()
+                        .forEach(kept -> parts.add(new Part(booked, kept.lowerEndpoint(), kept.upperEndpoint())));
+            }
+        }
+        FeedIntent intent = shortenIntent(released, keptEndS);
+        untouched.removeIf(booked -> booked.getEndS() <= nowS);
+        if (parts.isEmpty()
+                && !untouched.isEmpty()
+                && releases.stream()
+                                .mapToInt(old -> ExtraTimes.listEntries(old).size())
+                                .sum()
+                        > 1) {
+            // Only a new reservation can list the other extra time.
+            Reservation last = untouched.getLast();
+            parts.add(new Part(last, Math.max(nowS, last.getStartS()), last.getEndS()));
+        }
+        List<Reservation> remainders = parts.stream()
+                .map(part -> createRemainder(part, released, intent))
+                .toList();
+        return new Plan(
+                intent,
+                adoptExtraTimes(remainders, releases, intent).stream()
+                        .map(member -> ExtraTimes.removeExtraTime(member, released.named()))
+                        .toList(),
+                releases);
     }
 
-    /** Returns whether {@code reservation} is a result of {@link #planRemainder}. */
-    public static boolean isRemainder(Reservation reservation) {
-        return !reservation.getOriginalRequestId().isEmpty()
-                && reservation.getOriginalRequestId().equals(reservation.getRequestId());
+    /** Returns {@code members}, of which the last of each leg lists the extra time of the leg's {@code releases}. */
+    private static List<Reservation> adoptExtraTimes(
+            List<Reservation> members, List<Reservation> releases, FeedIntent intent) {
+        List<Reservation.Builder> builders =
+                members.stream().map(Reservation::toBuilder).toList();
+        Map<String, Reservation.Builder> lastByLegId = new HashMap<>();
+        builders.forEach(member -> lastByLegId.put(member.getLegId(), member));
+        for (Reservation released : releases.reversed()) {
+            Reservation.Builder last = lastByLegId.get(released.getLegId());
+            if (last != null) {
+                ExtraTimes.adoptExtraTimes(last, released, intent);
+            }
+        }
+        return builders.stream().map(Reservation.Builder::build).toList();
+    }
+
+    /** {@code keptEndS} is the end of the time that stays booked or has been delivered, or 0. */
+    private FeedIntent shortenIntent(NamedPart released, long keptEndS) {
+        FeedIntent intent = state.getIntent();
+        long endS = keptEndS > intent.getStartS() ? keptEndS : released.startS();
+        return Reservations.isPrimary(released.present())
+                        && released.endS() >= intent.getEndS()
+                        && endS > intent.getStartS()
+                ? intent.toBuilder().setEndS(Math.min(endS, intent.getEndS())).build()
+                : intent;
+    }
+
+    private Reservation createRemainder(Part part, NamedPart released, FeedIntent intent) {
+        Reservation old = Objects.requireNonNull(part.old);
+        Reservation.Builder remainder = createReservation(part, old.getLegId(), Reservations.getLeg(old), intent)
+                .setIntent(ReducedIntents.reduceIntent(intent, old.getLegId()))
+                .setRemainder(true)
+                .setMayShareLinks(old.getMayShareLinks());
+        ExtraTimeList.Builder extraTimes = remainder.getExtraTimesBuilder();
+        if (Math.max(nowS, old.getStartS()) < released.startS() && released.endS() < old.getEndS()) {
+            boolean isEarlierHalf = part.endS < old.getEndS();
+            remainder.setBranch(old.getBranch() + (isEarlierHalf ? '0' : '1'));
+            if (isEarlierHalf) {
+                extraTimes.clearEntries();
+            } else {
+                remainder.getRequestBuilder().clearReplaces();
+                remainder.getEffectiveRequestBuilder().clearReplaces();
+            }
+        }
+        if (old.getRequestId().equals(released.named().getRequestId())) {
+            // It joins another chain, so that releasing each reservation that the feed has listed leaves nothing.
+            state.listBooked(old.getLegId()).stream()
+                    .filter(other -> other.getEndS() > nowS && !NamedPart.isExtraTime(other))
+                    .findFirst()
+                    .ifPresent(other -> remainder
+                            .setOriginalRequestId(Reservations.getOriginalId(other))
+                            .setBranch(other.getBranch() + '1'));
+        }
+        remainder.getEffectiveRequestBuilder().clearMaxPriceMicros();
+        return remainder.build();
     }
 
     /** Clips the leg's reservations to the remaining interval, and then closes the gaps between them. */
@@ -200,7 +299,14 @@ public final class FeedPlanner {
 
     private Reservation createMember(Part part, FeedIntent intent, String legId, FeedRevision revision) {
         boolean newBackup = !legId.isEmpty() && !state.getIntent().containsBackups(legId);
-        Reservation.Builder member = createReservation(part, legId, FeedState.getLeg(intent, legId));
+        Reservation.Builder member = createReservation(part, legId, FeedState.getLeg(intent, legId), intent);
+        if (part.old == null && part.startS >= intent.getEndS() - revision.getExtendS()) {
+            ExtraTimes.markExtraTime(member, intent);
+        } else if (part.old == null) {
+            member.setExtraTimes(ExtraTimeList.getDefaultInstance());
+        } else if (intent.getStartS() != state.getIntent().getStartS() && part.startS == getPlanStartS(intent)) {
+            member.setStartMoveCount(member.getStartMoveCount() + 1);
+        }
         if (state.feed().hasMaxPriceMicros() && !member.getEffectiveRequest().hasMaxPriceMicros()) {
             member.getEffectiveRequestBuilder().setMaxPriceMicros(state.feed().getMaxPriceMicros());
         }
@@ -210,7 +316,7 @@ public final class FeedPlanner {
                 .build();
     }
 
-    private Reservation.Builder createReservation(Part part, String legId, FeedLeg leg) {
+    private Reservation.Builder createReservation(Part part, String legId, FeedLeg leg, FeedIntent intent) {
         Feed feed = state.feed();
         Reservation.Builder reservation = Reservation.newBuilder()
                 .setCustomer(feed.getCustomer())
@@ -229,7 +335,11 @@ public final class FeedPlanner {
                 .setDurationS(part.endS - part.startS);
         if (part.old != null) {
             request.setReplaces(part.old.getRequestId());
-            reservation.setOriginalRequestId(Reservations.getOriginalId(part.old));
+            reservation
+                    .setOriginalRequestId(Reservations.getOriginalId(part.old))
+                    .setBranch(part.old.getBranch())
+                    .setStartMoveCount(part.old.getStartMoveCount());
+            ExtraTimes.inheritExtraTimes(reservation, part.old, intent, nowS);
         }
         reservation.setRequest(request);
         Reservation template = part.old != null ? part.old : state.findLast(legId);

@@ -46,7 +46,10 @@ public final class ReducedIntents {
 
     /** Also copies the interval. */
     static void copyPrimary(FeedIntent source, FeedIntent.Builder intent) {
-        intent.setPrimary(source.getPrimary()).setStartS(source.getStartS()).setEndS(source.getEndS());
+        intent.setPrimary(source.getPrimary())
+                .setStartS(source.getStartS())
+                .setEndS(source.getEndS())
+                .setShiftS(source.getShiftS());
     }
 
     static void applyCommonValues(FeedLeg common, String legId, FeedIntent.Builder intent) {

@@ -117,6 +117,9 @@ public final class Revisions {
                 : old.getEndS() - old.getStartS() + revision.getExtendS();
         FeedIntent.Builder intent =
                 old.toBuilder().setStartS(startS).setEndS(revision.hasEndS() ? revision.getEndS() : startS + durationS);
+        intent.setShiftS(old.getShiftS()
+                + ExtraTimes.computeShiftS(
+                        startS - old.getStartS(), intent.getEndS() - old.getEndS() - revision.getExtendS()));
         if (revision.hasSource()) {
             intent.getPrimaryBuilder().setSource(revision.getSource());
         }

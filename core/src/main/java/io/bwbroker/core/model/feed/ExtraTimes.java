@@ -1,0 +1,134 @@
+package io.bwbroker.core.model.feed;
+
+import com.google.common.hash.Hashing;
+import io.bwbroker.proto.ExtraTime;
+import io.bwbroker.proto.ExtraTimeList;
+import io.bwbroker.proto.FeedIntent;
+import io.bwbroker.proto.Reservation;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks which time of a feed is extra time. It moves with the end of the feed, whereas a revision leaves each second in the
+ * reservation that paid for it. Extra time exists as long as a booked reservation of its leg lists it, so receipts restore it too.
+ */
+public final class ExtraTimes {
+    /** Bounds the list of one reservation, which its receipt repeats. */
+    private static final int MAX_COUNT = 32;
+
+    private ExtraTimes() {}
+
+    /** Lists the time of {@code reservation} as the extra time of its request ID, unless the feed starts with it. */
+    public static void markExtraTime(Reservation.Builder reservation, FeedIntent intent) {
+        ExtraTimeList.Builder list = reservation.getExtraTimesBuilder();
+        if (reservation.getStartS() > intent.getStartS()) {
+            list.addEntries(ExtraTime.newBuilder()
+                    .setStartS(reservation.getStartS() - intent.getShiftS())
+                    .setEndS(reservation.getEndS() - intent.getShiftS()));
+        }
+    }
+
+    /** Passes the extra time that {@code part.present()} lists to the customer's {@code replacement}, whose interval is still that of {@code part}. */
+    public static void replaceExtraTime(Reservation.Builder replacement, NamedPart part, FeedIntent intent) {
+        Reservation old = part.present();
+        if (part.isExtraTime()) {
+            markExtraTime(replacement, intent);
+            replacement
+                    .getExtraTimesBuilder()
+                    .addAllEntries(listEntries(old).stream()
+                            .filter(ExtraTime::hasChainHash)
+                            .toList());
+        } else if (replacement.getEndS() == old.getEndS()) {
+            adoptExtraTimes(replacement, old, intent);
+        }
+    }
+
+    /** Passes the extra time that {@code old} lists to the origin's {@code replacement}. */
+    static void inheritExtraTimes(Reservation.Builder replacement, Reservation old, FeedIntent intent, long nowS) {
+        if (!isKnown(old)) {
+            return;
+        }
+        ExtraTimeList.Builder list = replacement.getExtraTimesBuilder().setMerged(true);
+        long shiftS = intent.getShiftS();
+        for (ExtraTime entry : clipEntries(old, Math.max(intent.getEndS(), replacement.getEndS()) - shiftS)) {
+            list.addEntries(entry);
+            if (!entry.hasChainHash()
+                    && Math.max(nowS, entry.getStartS() + shiftS) == replacement.getStartS()
+                    && entry.getEndS() + shiftS == replacement.getEndS()) {
+                list.setMerged(false);
+            }
+        }
+    }
+
+    /** Lists in {@code member} the extra time of another chain's {@code ending}, as far as that stays in {@code intent}. */
+    static void adoptExtraTimes(Reservation.Builder member, Reservation ending, FeedIntent intent) {
+        for (ExtraTime entry : clipEntries(ending, intent.getEndS() - intent.getShiftS())) {
+            if (member.getExtraTimes().getEntriesCount() < MAX_COUNT) {
+                member.getExtraTimesBuilder().addEntries(entry.toBuilder().setChainHash(getChainHash(ending, entry)));
+            }
+        }
+    }
+
+    /** Returns {@code member} without the extra time of the request ID of {@code named}. */
+    static Reservation removeExtraTime(Reservation member, Reservation named) {
+        ExtraTime entry = findEntry(member, named);
+        Reservation.Builder result = member.toBuilder();
+        if (entry != null) {
+            result.getExtraTimesBuilder().removeEntries(listEntries(member).indexOf(entry));
+        }
+        return result.build();
+    }
+
+    /** Returns the extra time of the request ID of {@code named}, if {@code holder} lists it. */
+    static @Nullable ExtraTime findEntry(Reservation holder, Reservation named) {
+        long chainHash = computeChainHash(named);
+        return listEntries(holder).stream()
+                .filter(entry -> getChainHash(holder, entry) == chainHash)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** A reservation of format version 3 lacks the list, and was booked while {@code shift_s} was 0. */
+    static List<ExtraTime> listEntries(Reservation reservation) {
+        return !reservation.hasExtraTimes() && isKnown(reservation)
+                ? List.of(ExtraTime.newBuilder()
+                        .setStartS(reservation.getStartS())
+                        .setEndS(reservation.getEndS())
+                        .build())
+                : reservation.getExtraTimes().getEntriesList();
+    }
+
+    /** Returns false for a reservation that never had extra time, and for the replacements that format version 3 has made. */
+    static boolean isKnown(Reservation reservation) {
+        return reservation.hasExtraTimes()
+                || reservation.getRequest().hasExtendedRequestId()
+                || (reservation.hasIntent()
+                        && !reservation.getRequest().hasReplaces()
+                        && reservation.getStartS()
+                                > Math.max(reservation.getIntent().getStartS(), reservation.getArrivalMs() / 1000));
+    }
+
+    /** Extra time follows a later end, and an earlier one as far as the start moves too. Any further shortening cuts it. */
+    static long computeShiftS(long startChangeS, long endChangeS) {
+        return Math.max(endChangeS, Math.min(0, startChangeS));
+    }
+
+    private static List<ExtraTime> clipEntries(Reservation holder, long maxEndS) {
+        return listEntries(holder).stream()
+                .filter(entry -> entry.getStartS() < maxEndS)
+                .map(entry -> entry.toBuilder()
+                        .setEndS(Math.min(maxEndS, entry.getEndS()))
+                        .build())
+                .toList();
+    }
+
+    private static long getChainHash(Reservation holder, ExtraTime entry) {
+        return entry.hasChainHash() ? entry.getChainHash() : computeChainHash(holder);
+    }
+
+    private static long computeChainHash(Reservation reservation) {
+        return Hashing.farmHashFingerprint64()
+                .hashUnencodedChars(Reservations.getOriginalId(reservation))
+                .asLong();
+    }
+}

@@ -1,0 +1,156 @@
+package io.bwbroker.core.origin;
+
+import com.google.common.collect.Lists;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.feed.FeedPlanner;
+import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.NamedPart;
+import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.model.feed.Revisions;
+import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.origin.PendingCalls.PendingCall;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.proto.FeedChange;
+import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.Group;
+import io.bwbroker.proto.Hop;
+import io.bwbroker.proto.Reservation;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The release of a request ID whose time is not exactly one reservation. If it shortens one, it is a revision of the origin's own. */
+record PartialRelease(Coordinator coordinator, FeedState feed, Reservation present, FeedPlanner.Plan plan) {
+    /** Returns null if {@code named} stands for a whole reservation, or for none. */
+    static @Nullable PartialRelease planRelease(Coordinator coordinator, Reservation named) {
+        if (!Reservations.wasConfirmed(named) || !coordinator.getFeeds().needsRow(named)) {
+            return null;
+        }
+        long nowMs = coordinator.getEnvironment().getDomainTimeMs();
+        FeedState feed = coordinator.getFeeds().getFeed(named);
+        NamedPart part = NamedPart.resolve(feed, named);
+        if (part.isSingleRelease(feed, nowMs / 1000) || feed.feed().getDeleted()) {
+            return null;
+        }
+        FeedPlanner.Plan plan = new FeedPlanner(feed, nowMs / 1000).planRelease(part);
+        List<Reservation> members = plan.members().stream()
+                .map(member -> member.toBuilder().setArrivalMs(nowMs).build())
+                .toList();
+        return new PartialRelease(
+                coordinator, feed, part.present(), new FeedPlanner.Plan(plan.intent(), members, plan.releases()));
+    }
+
+    /** Runs {@code retry} if it must wait for a permit. {@code onConfirmed} receives the reservations whose release has begun. No other change of the feed may be in progress. */
+    void start(PendingCall<Reservation> call, Runnable retry, Consumer<List<Reservation>> onConfirmed) {
+        if (plan.members().isEmpty()) {
+            plan.releases()
+                    .forEach(booked -> coordinator.startRelease(Release.begin(
+                                    coordinator.getLog(),
+                                    booked,
+                                    coordinator.getFeeds().getNowS())
+                            .build()));
+            onConfirmed.accept(plan.releases());
+            return;
+        }
+        String feedId = feed.feed().getFeedId();
+        List<Reservation> ending = new ArrayList<>(plan.releases());
+        plan.members().stream()
+                .flatMap(member -> Stream.ofNullable(coordinator.getFeeds().findReplaced(member)))
+                .forEach(ending::add);
+        Group.Builder group = Group.newBuilder()
+                .setCustomer(present.getCustomer())
+                .addAllReleasedRequestIds(Lists.transform(plan.releases(), Reservation::getRequestId))
+                .addChanges(FeedChange.newBuilder()
+                        .setFeedId(feedId)
+                        .setRequestId(present.getRequestId())
+                        .setIntent(plan.intent()));
+        RequestQueue.Permit permit = coordinator
+                .getFlowControl()
+                .admitSetups(call, plan.members().getFirst(), plan.members().size(), retry);
+        if (permit == null) {
+            return;
+        }
+        plan.members()
+                .forEach(_ -> group.addRequestIds(coordinator.createRequestId(present.getCustomer(), "revision-")));
+        group.setGroupId(createGroupId())
+                .setDigest(Revisions.computeDigest(List.of(), Map.of(feedId, FeedRevision.getDefaultInstance())));
+        List<Reservation> members = new ArrayList<>();
+        for (Reservation member : plan.members()) {
+            members.add(member.toBuilder()
+                    .setRequestId(group.getRequestIds(members.size()))
+                    .setGroupId(group.getGroupId())
+                    .build());
+        }
+        Transaction transaction = coordinator.startTransaction(group.build(), members, permit);
+        transaction
+                .getMembers()
+                .getFirst()
+                .addListener(
+                        call,
+                        _ -> call.runHandler(() -> {
+                            checkRemainders(Lists.transform(transaction.getMembers(), member -> member.reservation));
+                            onConfirmed.accept(ending);
+                        }));
+    }
+
+    /** Answers with {@code present} as released. Each domain's credit is less its charges for the remainders. */
+    void quote(PendingCall<Reservation> call, Runnable retry) {
+        new PlanQuote(coordinator, plan, call, quoted -> {
+                    checkRemainders(quoted);
+                    call.completeAfterBarrier(new Reply.Success<>(createPreview(quoted)));
+                })
+                .start(retry);
+    }
+
+    private String createGroupId() {
+        String groupId = Revisions.createGroupId(feed.feed().getFeedId(), "release-" + coordinator.takeSequence());
+        return coordinator.getLog().findGroup(StoreKeys.createGroupKey(present.getCustomer(), groupId)) == null
+                ? groupId
+                : createGroupId();
+    }
+
+    private Reservation createPreview(List<Reservation> quoted) {
+        LeaderLog log = coordinator.getLog();
+        long nowS = coordinator.getFeeds().getNowS();
+        List<Reservation.Builder> ending = new ArrayList<>();
+        plan.releases().forEach(released -> ending.add(Release.begin(log, released, nowS)));
+        Map<String, Long> microsByDomain = new LinkedHashMap<>();
+        for (Reservation remainder : quoted) {
+            remainder
+                    .getHopsList()
+                    .forEach(hop -> microsByDomain.merge(hop.getDomain(), -hop.getChargeMicros(), Long::sum));
+            Reservation old = coordinator.getFeeds().findReplaced(remainder);
+            if (old != null) {
+                ending.add(Release.beginReplacement(
+                        log, old, remainder, Lists.transform(remainder.getHopsList(), Hop::getOffer)));
+            }
+        }
+        ending.stream()
+                .flatMap(old -> old.getHopsList().stream())
+                .forEach(hop -> microsByDomain.merge(hop.getDomain(), hop.getCreditMicros(), Long::sum));
+        Reservation.Builder preview = Release.begin(log, present, nowS).clearHops();
+        microsByDomain.forEach((domain, micros) ->
+                preview.addHops(Hop.newBuilder().setDomain(domain).setCreditMicros(micros)));
+        return preview.build();
+    }
+
+    /** Reports the member that was refused, rather than one that was refused with it. */
+    private static void checkRemainders(List<Reservation> outcomes) {
+        for (Reservation outcome : outcomes) {
+            if (!Reservations.wasConfirmed(outcome)
+                    && !outcome.getRefusal().getRule().equals(Limits.GROUP_RULE)) {
+                throw new InvalidInputException(
+                        Reply.Kind.UNAVAILABLE,
+                        "request_id",
+                        "a revision has merged this extra time with other time of the feed, whose reservation cannot be shortened: "
+                                + outcome.getRefusal().getDetail());
+            }
+        }
+    }
+}
