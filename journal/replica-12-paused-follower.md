@@ -1,10 +1,13 @@
-# replica-12: a paused follower delays commits longer than its bound
+# replica-12: a paused follower delayed commits longer than its bound
 
-**Found by** `CommitTest.pausedFollowerDelaysCommitsOnlyUntilAnotherIsPromoted`, with five members. **It is open.**
+**Found by** `CommitTest.pausedFollowerDelaysCommitsOnlyUntilAnotherIsPromoted`, with five members.
 
-**How it showed.** With the fourth follower paused, ten commits take 60 ms of virtual time, against a bound of less than 60. That happened in 16 of 32 fresh JVMs with the same seed.
-The others took 41 ms, and all runs within one JVM agreed.
+**How it showed.** With the fourth follower paused, ten commits took 60 ms of virtual time in 16 of 32 fresh JVMs, against a bound of less than 60.
 
-**Cause.** Unknown. The split suggests the JVM's random iteration order of immutable collections, so the seed does not determine this simulation. Whether `adc90eb` has it was not tested.
+**Wrong guess.** The split was first put down to the JVM's iteration order alone, and the case was marked as an expected failure. A trace showed that the passing runs took 59 ms, against the usual 41.
 
-**Test.** The bound is unchanged. Exactly that result with five members is marked as an expected failure; any longer delay still fails.
+**Cause.** The timer that replaces a silent eager follower restarted whenever the high watermark rose. The periodic batch of a lazy follower raises it too.
+
+**Fix.** The timer continues while an eager follower has been silent since its start. The mark is removed.
+
+**Test.** `CommitTest.acknowledgementOfALazyFollowerPostponesNoPromotion` tries the pause at every phase of the heartbeat. It measured 59 ms before the fix.

@@ -260,11 +260,19 @@ final class FetchScheduler {
 
         long nowMs = clock.getElapsedMs();
         long highWatermark = engine.getHighWatermark();
-        if (highWatermark >= log.endOffset().offset()) {
+        // The batch of a lazy follower can raise the high watermark, although the eager one is still silent.
+        boolean stallContinues = false;
+        for (Follower follower : followers) {
+            stallContinues |= follower.eager
+                    && follower.fetch == null
+                    && follower.receiveTimeMs <= stallStartMs
+                    && follower.matchOffset < highWatermark;
+        }
+        if (highWatermark >= log.endOffset().offset() && !stallContinues) {
             stallStartMs = 0;
             return ReplicaClock.NO_DEADLINE_MS;
         }
-        if (stallStartMs == 0 || highWatermark != lastHighWatermark) {
+        if (stallStartMs == 0 || (highWatermark != lastHighWatermark && !stallContinues)) {
             stallStartMs = nowMs;
             lastHighWatermark = highWatermark;
         }

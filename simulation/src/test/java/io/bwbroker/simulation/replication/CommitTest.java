@@ -1,7 +1,6 @@
 package io.bwbroker.simulation.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.raft.replica.ReplicaOptions;
@@ -94,11 +93,23 @@ class CommitTest {
             fixture.commitEntries(20);
             int follower = fixture.getFollower(distance);
             fixture.group.pauseMember(follower);
-            long durationMs = fixture.commitEntries(10);
-            // It shows in about half of all JVMs. scripts/check-skips permits this skip.
-            assumeFalse(memberCount == 5 && durationMs == 60, "expected failure: known issue replica-12");
-            assertThat(durationMs).isLessThan(60);
+            assertThat(fixture.commitEntries(10)).isLessThan(60);
             fixture.group.resumeMember(follower);
+        }
+    }
+
+    @Test
+    void acknowledgementOfALazyFollowerPostponesNoPromotion() {
+        for (int idleMs = 0; idleMs < ReplicaOptions.DEFAULT.heartbeatIntervalMs(); idleMs += 5) {
+            GroupFixture fixture = GroupFixture.startGroup(3, 1);
+            for (int distance = 1; distance < 3; distance++) {
+                fixture.commitEntries(20);
+                fixture.scheduler.runFor(idleMs);
+                int follower = fixture.getFollower(distance);
+                fixture.group.pauseMember(follower);
+                assertThat(fixture.commitEntries(10)).as("idleMs=%s", idleMs).isLessThan(48);
+                fixture.group.resumeMember(follower);
+            }
         }
     }
 
