@@ -1,12 +1,13 @@
-"""F1, F26, F27, M13: the DELETE of impaired extra time gets a final 400 and releases nothing.
+"""F1, F26, F27, M13: the DELETE of impaired extra time gets 503 and releases nothing.
 
 Steps: book a feed with an extension of 30 minutes, and delay it by 10 minutes. The access link is out for a minute at the old end
 (--control: no outage). DELETE the extension.
 
-Expected: 200, and the feed ends earlier. Actual: 400 "cannot be shortened".
-Cause: since the fix of feed-26 the DELETE buys a remainder (CustomerHandler.startPartialRelease), which the outage refuses.
+Expected: 200, and the feed ends earlier. Actual: 503 "cannot be shortened".
+Cause: since the fix of feed-26 the DELETE buys a remainder (PartialRelease), which the outage refuses.
 """
 
+import time
 
 from federation import (
     Federation,
@@ -37,7 +38,11 @@ def check_feed(is_control):
                 "the feed is impaired",
                 lambda: federation.call_checked("a", "GET", "feeds/final")["health"] == "impaired",
             )
-        status, document = federation.call_until_final("a", "DELETE", "reservations/extra")
+        for _ in range(10):
+            status, document = federation.call_once("a", "DELETE", "reservations/extra")
+            if status == 200:
+                break
+            time.sleep(1)
         print(f"expected 200, got {status} {document.get('detail', '')}")
         return status == 200
 
