@@ -12,6 +12,7 @@ import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.CommitReceipt;
+import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.ReleaseReceipt;
@@ -133,6 +134,7 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
         List<Long> timesS = new ArrayList<>();
         List<Long> extraCreditsMicros = List.of();
         ReleaseReceipt ownRelease = ReleaseReceipt.getDefaultInstance();
+        List<Disruption> claims = List.of();
         for (ByteString sealed : releaseReceipts) {
             ReleaseReceipt release = sealer.openRelease(local.key(), sealed);
             // Only the receipt that freed the allocation states the cause.
@@ -142,8 +144,13 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
             if (release.getReleaseTimesSCount() > timesS.size()) {
                 timesS = new ArrayList<>(release.getReleaseTimesSList());
                 extraCreditsMicros = release.getExtraCreditsMicrosList();
+                claims = release.getClaimedDisruptionsList();
             }
         }
+        ownRelease = ownRelease.toBuilder()
+                .clearClaimedDisruptions()
+                .addAllClaimedDisruptions(claims)
+                .build();
         // The downstream domains state their own times and disruptions, as in RELEASED.
         if (fromDownstream
                 && timesS.size() == 1
@@ -169,6 +176,10 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                 ownRelease = ownRelease.toBuilder()
                         .clearDisruptions()
                         .addAllDisruptions(released.getDisruptionsList())
+                        .build();
+            } else {
+                ownRelease = ownRelease.toBuilder()
+                        .addAllClaimedDisruptions(released.getDisruptionsList())
                         .build();
             }
         }

@@ -29,9 +29,14 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -485,7 +490,8 @@ record ReleaseHandler(
                 .addAllDownstreamReleasedAtS(allEqual ? List.of() : downstreamTimesS)
                 .build();
         ReleaseReceipt.Builder receipt = local.isLast() ? describeCause(local, credited) : ReleaseReceipt.newBuilder();
-        receipt.addAllReleaseTimesS(Billing.listReleaseTimesS(credited))
+        receipt.addAllClaimedDisruptions(listClaimedDisruptions(local, credited))
+                .addAllReleaseTimesS(Billing.listReleaseTimesS(credited))
                 .addAllExtraCreditsMicros(credited.getExtraCreditsMicrosList());
         credited = addReceipts(local, credited, answer.getReceiptsList())
                 .addReleaseReceipts(sealer.sealRelease(local.key(), receipt.build()))
@@ -574,6 +580,8 @@ record ReleaseHandler(
             ReleaseReceipt receipt = (local.isOrigin()
                             ? describeOriginCause(attemptRecord, replacement, record)
                             : describeCause(local, attemptRecord))
+                    .setReplaced(replacement != null)
+                    .addAllClaimedDisruptions(pending ? List.of() : listClaimedDisruptions(local, attemptRecord))
                     .addReleaseTimesS(attemptRecord.getReleasedAtS())
                     .addAllExtraCreditsMicros(attemptRecord.getExtraCreditsMicrosList())
                     .build();
@@ -586,6 +594,20 @@ record ReleaseHandler(
                 : createCreditRecord(local, attemptRecord);
         log.append(record.setRelease(release)).markAwaited();
         return attemptRecord;
+    }
+
+    /** Returns the disruptions that a reconciliation reports. All of them, in each domain's receipt, might not fit the signal. */
+    private static Collection<Disruption> listClaimedDisruptions(LocalAttempt local, AttemptRecord credited) {
+        Map<Integer, Disruption> earliestBySide = new TreeMap<>();
+        for (Disruption claim : credited.getDisruptionsList()) {
+            if (!local.isOrigin() && Disruptions.overlaps(claim, local.getStartS(), local.getEndS())) {
+                earliestBySide.merge(
+                        Integer.compare(local.attempt().getDomainsList().indexOf(claim.getDomain()), local.index()),
+                        claim.toBuilder().clearReason().build(),
+                        BinaryOperator.minBy(Comparator.comparingLong(Disruption::getStartS)));
+            }
+        }
+        return earliestBySide.values();
     }
 
     private static ReleaseReceipt.Builder describeCause(LocalAttempt local, AttemptRecord released) {
