@@ -6,8 +6,10 @@
 
 **Options.** Trusting the clocks after every full restart, or a neighbour's clocks, would accept clocks that have all stepped together.
 
-**Fix.** Border messages carry the sender's verified time. If the domain's clocks agree with it, they are verified at once.
+**Fix.** Border messages carry the sender's verified time. If the domain's clocks agree with it, they are verified at once. The leader also logs its machine's boot ID and
+monotonic clock with the verified time, so a later leader on that machine knows the downtime without a neighbour.
 
-**Cost.** An optional field, which earlier releases ignore. A domain still catches up slowly if all its neighbours were down with it or run an earlier release.
+**Cost.** An optional field, which earlier releases ignore. A domain still catches up slowly if neither it nor a neighbour has a leader on the same boot of
+the same machine as before. After a boot, downtime and clocks that have all stepped ahead give the same inputs, and believing the second would prune live reservations.
 
-**Test.** `ClockTest.neighboursVerifiedTimeMakesUpForDowntime`.
+**Test.** `ClockTest.neighboursVerifiedTimeMakesUpForDowntime` and `bootClockTellsDowntimeOfAllDomainsFromAStepOfTheirClocks`.

@@ -4,12 +4,17 @@ import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.node.peer.PeerNetwork;
 import io.bwbroker.proto.Admission;
+import io.bwbroker.proto.BootClock;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.raft.replica.RaftReplica;
 import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -27,6 +32,7 @@ final class NodeEnvironment implements BrokerEnvironment {
     private final RandomGenerator random = new SplittableRandom();
     private final long startNanos = System.nanoTime();
     private Directory directory = Directory.getDefaultInstance();
+    private final Optional<String> bootClockId = readBootClockId();
     private @Nullable RaftReplica replica;
     private Runnable configListener = () -> {};
     private LongSupplier verifiedClock = () -> 0;
@@ -64,6 +70,25 @@ final class NodeEnvironment implements BrokerEnvironment {
     @Override
     public void setVerifiedClock(LongSupplier clock) {
         verifiedClock = clock;
+    }
+
+    @Override
+    public Optional<BootClock> readBootClock() {
+        return bootClockId.map(id -> BootClock.newBuilder()
+                .setId(id)
+                .setTimeMs(System.nanoTime() / 1_000_000)
+                .build());
+    }
+
+    /** On Linux, {@link System#nanoTime} counts from the boot, plus the offset of the process's time namespace. */
+    private static Optional<String> readBootClockId() {
+        try {
+            Path offsetsFile = Path.of("/proc/self/timens_offsets");
+            return Optional.of(Files.readString(Path.of("/proc/sys/kernel/random/boot_id"))
+                    + (Files.exists(offsetsFile) ? Files.readString(offsetsFile) : ""));
+        } catch (IOException _) {
+            return Optional.empty();
+        }
     }
 
     @Override

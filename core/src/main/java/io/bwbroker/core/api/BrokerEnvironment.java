@@ -1,8 +1,10 @@
 package io.bwbroker.core.api;
 
 import io.bwbroker.proto.Admission;
+import io.bwbroker.proto.BootClock;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Signal;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -17,6 +19,11 @@ public interface BrokerEnvironment {
 
     /** {@code verifiedClock} returns the verified Unix time, which decides between disagreeing clocks while a node is down. */
     default void setVerifiedClock(LongSupplier verifiedClock) {}
+
+    /** Returns the clock that measures time across a restart of this process, if the machine has one. */
+    default Optional<BootClock> readBootClock() {
+        return Optional.empty();
+    }
 
     /** Returns this node's own Unix time. */
     long getLocalTimeMs();

@@ -2,8 +2,11 @@ package io.bwbroker.core.state;
 
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.proto.BootClock;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.StateHeader;
+import io.bwbroker.proto.TimeEvidence;
+import java.util.Optional;
 
 /**
  * Keeps wrong clocks from doing what cannot be undone. It compares the domain's time with the logged verified time plus
@@ -30,6 +33,9 @@ public final class ClockGuard {
 
     private boolean neighbourAgreed;
 
+    /** The verified time lacks no downtime, so clocks that are ahead of it are wrong. */
+    private boolean continuous;
+
     public ClockGuard(
             DomainState state,
             LeaderLog log,
@@ -49,6 +55,14 @@ public final class ClockGuard {
         long verifiedS = Math.max(
                 header.getVerifiedTimeS(), header.getHorizonS() == 0 ? 0 : header.getHorizonS() + HORIZON_LAG_S);
         offsetMs = (verifiedS == 0 ? environment.getDomainTimeMs() : verifiedS * 1000) - scheduler.getMonotonicMs();
+        BootClock logged = header.getTimeEvidence().getBootClock();
+        Optional<BootClock> current = environment
+                .readBootClock()
+                .filter(clock -> clock.getId().equals(logged.getId()) && clock.getTimeMs() >= logged.getTimeMs());
+        current.ifPresent(clock -> offsetMs += clock.getTimeMs() - logged.getTimeMs());
+        continuous = current.isPresent()
+                || header.getTimeEvidence().getClocksAhead()
+                || environment.getDomainTimeMs() - getVerifiedMs() <= MAX_SKEW_S * 1000;
         environment.setVerifiedClock(this::getVerifiedMs);
         boolean urgent = verifiedS == 0 || isHorizonInTheWay(environment.getDomainTimeMs() / 1000);
         scheduler.schedule(urgent ? 0 : options.horizonIntervalMs(), this::updateLoggedTimes);
@@ -64,6 +78,13 @@ public final class ClockGuard {
         long timeS = environment.getMajorityTimeMs().orElse(0) / 1000;
         long verifiedS = getVerifiedMs() / 1000;
         return timeS - verifiedS <= MAX_SKEW_S ? timeS : verifiedS;
+    }
+
+    /** Returns the time before which a listing takes load for past. Unlike {@link #getPastEndS}, it believes the clocks after a downtime of unknown length. */
+    public long getListingTimeS() {
+        long timeS = environment.getDomainTimeMs() / 1000;
+        long verifiedS = getVerifiedMs() / 1000;
+        return continuous && timeS - verifiedS > MAX_SKEW_S ? verifiedS : timeS;
     }
 
     /** Returns {@code claimedS} if it may be the present, by the clocks or by elapsed time, and else the domain's time. */
@@ -87,7 +108,7 @@ public final class ClockGuard {
                     && neighbourVerifiedS >= timeMs / 1000 - MAX_SKEW_S
                     && neighbourVerifiedS <= timeMs / 1000 + MAX_SKEW_S) {
                 offsetMs += leadMs;
-                log.append(LogRecord.newBuilder().setVerifiedTimeS(timeMs / 1000));
+                appendVerifiedTime(timeMs);
             }
         });
     }
@@ -109,13 +130,24 @@ public final class ClockGuard {
             }
             neighbourAgreed = false;
             long verifiedS = getVerifiedMs() / 1000;
-            log.append(LogRecord.newBuilder().setVerifiedTimeS(verifiedS));
+            appendVerifiedTime(timeMs);
             long horizonS = Math.max(0, Math.min(timeMs / 1000, verifiedS) - HORIZON_LAG_S);
             if (horizonS > state.getHeader().getHorizonS() || isHorizonInTheWay(timeMs / 1000)) {
                 log.append(LogRecord.newBuilder().setHorizonS(horizonS));
             }
         });
         scheduler.schedule(options.horizonIntervalMs(), this::updateLoggedTimes);
+    }
+
+    private void appendVerifiedTime(long majorityTimeMs) {
+        boolean clocksAhead = majorityTimeMs - getVerifiedMs() > MAX_SKEW_S * 1000;
+        continuous |= !clocksAhead;
+        LogRecord.Builder record = LogRecord.newBuilder().setVerifiedTimeS(getVerifiedMs() / 1000);
+        if (continuous) {
+            TimeEvidence.Builder evidence = record.getTimeEvidenceBuilder().setClocksAhead(clocksAhead);
+            environment.readBootClock().ifPresent(evidence::setBootClock);
+        }
+        log.append(record);
     }
 
     /** A retraction reloads allocations, so clocks that are years behind must not bring back more than the heap holds. */

@@ -90,7 +90,12 @@ record RecordApplier(
             case DELAYED_EVENT -> applyDelayedEvent(record.getDelayedEvent(), transaction);
             case ADOPTION -> applyAdoption(record.getAdoption(), transaction);
             case RECOVERY_CHANGE, DEFERRED_RECORD, EPOCHS, NEIGHBOUR_POSITION, VERIFIED_TERM, SEQ_FLOOR_MS -> {}
-            case VERIFIED_TIME_S -> header.setVerifiedTimeS(record.getVerifiedTimeS());
+            case VERIFIED_TIME_S -> {
+                header.setVerifiedTimeS(record.getVerifiedTimeS()).clearTimeEvidence();
+                if (record.hasTimeEvidence()) {
+                    header.setTimeEvidence(record.getTimeEvidence());
+                }
+            }
             case FEEDS_INDEXED -> header.setFeedsIndexed(true);
             case FEEDS_REPLAYED ->
                 header.setFeedsReplayed(record.getFeedsReplayed()).setFeedsReplayedMs(transaction.getTimeMs());

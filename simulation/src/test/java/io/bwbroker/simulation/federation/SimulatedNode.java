@@ -9,6 +9,7 @@ import io.bwbroker.core.broker.Broker;
 import io.bwbroker.core.model.codec.SignalCodec;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.proto.BootClock;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.federation.CommittedLog.Write;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 
@@ -170,6 +172,15 @@ public final class SimulatedNode implements StateMachine, BrokerEnvironment {
     @Override
     public OptionalLong getMajorityTimeMs() {
         return domain.isIsolated(index) ? OptionalLong.empty() : OptionalLong.of(domain.getMajorityTimeMs());
+    }
+
+    /** Each node has a machine of its own, which a crash does not boot again. */
+    @Override
+    public Optional<BootClock> readBootClock() {
+        return Optional.of(BootClock.newBuilder()
+                .setId(domain.getId() + index)
+                .setTimeMs(scheduler.getTimeMs())
+                .build());
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.FederationSpec;
+import io.bwbroker.simulation.federation.ReplicationGroup;
 import io.bwbroker.simulation.federation.Scheduler;
 import io.bwbroker.simulation.federation.SimulatedDomain;
 import io.bwbroker.simulation.federation.SimulatedNode;
@@ -197,6 +198,24 @@ class ClockTest {
         scenario.finishAndExpect("r", Phase.CONFIRMED);
 
         assertThat(lowerCapacity(scenario)).isInstanceOf(Reply.Success.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bootClockTellsDowntimeOfAllDomainsFromAStepOfTheirClocks(boolean clocksStep) {
+        Scenario scenario =
+                new Scenario(FederationSpec.createChain(3, 1, Scenario.CAPACITY_MBPS), BrokerOptions.DEFAULT, Set.of());
+        scenario.reserve("r", 6_000);
+        for (SimulatedDomain domain : scenario.federation.listDomains()) {
+            domain.crash(0);
+            scenario.setClockOffsetMs(domain.getId(), clocksStep ? 2 * HOUR_MS : 0);
+        }
+        scenario.runForMs(clocksStep ? 1_000 : 2 * HOUR_MS);
+
+        scenario.federation.listDomains().forEach(domain -> domain.restart(0, ReplicationGroup.Disk.INTACT));
+        scenario.runForMs(10_000);
+
+        assertThat(lowerCapacity(scenario)).asString().contains(clocksStep ? "CONFLICT" : "Success");
     }
 
     private static Reply<DomainConfig> lowerCapacity(Scenario scenario) {
