@@ -7,6 +7,7 @@ import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.config.DescriptorSerials;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.Signal;
@@ -140,6 +141,34 @@ class RemovalTest {
                         .setPutDescriptor(DescriptorSerials.exportDescriptor("d2", config.getDirectory())));
 
         assertThat(scenario.checked.model().countHolds()).isZero();
+    }
+
+    @Test
+    void releaseAcrossAClosedBorderArrivesOnceThatHasALinkAgain() {
+        WriteOffScenario chain = new WriteOffScenario();
+        chain.reserve("r", chain.createRequest(600));
+        DomainDescriptor descriptor = DescriptorSerials.exportDescriptor(
+                "d1",
+                chain.base
+                        .federation
+                        .getDomain("d1")
+                        .getLeader()
+                        .getBroker()
+                        .getLocalView()
+                        .getConfig()
+                        .getDirectory());
+        chain.base.changeConfig(
+                "d0",
+                ConfigChange.newBuilder()
+                        .setPutDescriptor(descriptor.toBuilder().clearLinks()));
+        assertThat(chain.startRelease("r").getValue().getPhase()).isEqualTo(Phase.RELEASED);
+
+        chain.base.changeConfig("d0", ConfigChange.newBuilder().setPutDescriptor(descriptor));
+        SimulatedNode leader = chain.base.federation.getDomain("d0").getLeader();
+        leader.execute(() -> leader.getBroker().onNeighbourConnected("d1"));
+        chain.base.runForMs(1_000);
+
+        assertThat(chain.listCredits("d3", "r")).hasSize(1);
     }
 
     private Reply<DomainConfig> changeConfig(String domainId, ConfigChange.Builder change) {
