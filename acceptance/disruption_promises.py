@@ -71,9 +71,6 @@ def list_expected_types(reservation: Json) -> list[str]:
 
 def check_events(record: Record, feeds: Feeds) -> Iterator[str]:
     """Each feed reports every change of its own reservations once, and in order."""
-    seen_impaired_ids = {
-        call.reservation_id for call in record.calls if call.response and call.response.get("state") == "impaired"
-    } | {get_related_id(reroute, "replaces") for reroute in filter(is_reroute, record.reservations.values())}
     for (domain_id, customer), events in feeds.items():
         if [event["seq"] for event in events] != list(range(1, len(events) + 1)):
             yield f"seq has gaps in the feed of domain={domain_id} and customer={customer}"
@@ -91,9 +88,6 @@ def check_events(record: Record, feeds: Feeds) -> Iterator[str]:
                 types = [event["type"] for event in actual[reservation_id] if event["type"] not in FEED_TYPES]
                 is_own = reservation_id.startswith(f"{domain_id}/{customer}/")
                 is_impaired = is_own and any(item["type"] == "outage" for item in reservation.get("disruptions", []))
-                if reservation.get("state") == "released" and reservation_id not in seen_impaired_ids:
-                    # The origin may have learned of the outage only from the answer to its release.
-                    is_impaired &= "impaired" in types
                 expected = list_expected_types(reservation) if is_own else []
                 if [name for name in types if name != "impaired"] != expected or is_impaired != ("impaired" in types):
                     yield f"{reservation_id} has types={types}, expected {expected} with is_impaired={is_impaired}"

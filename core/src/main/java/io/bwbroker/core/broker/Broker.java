@@ -287,6 +287,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     public void onNeighbourDisconnected(String neighbourId) {
         runAsLeader(leader -> leader.recovery.onNeighbourDisconnected(neighbourId));
         runAsLeader(leader -> leader.participant.onNeighbourDisconnected(neighbourId));
+        runAsLeader(leader -> leader.terminations.onNeighbourDisconnected(neighbourId));
     }
 
     @Override

@@ -221,10 +221,40 @@ public final class TerminationHandler {
     /** Ends the write-off of a neighbour that has returned, and sends it the releases that it has missed. */
     public void onNeighbourConnected(String neighbourId) {
         Termination order = log.findTermination(neighbourId);
-        if (order != null && order.hasDisruption() && !order.getReconnected()) {
+        if (order != null && !order.getReconnected()) {
             appendOrder(limitOrder(order).setReconnected(true));
         }
         presumedReleases.startPass();
+    }
+
+    /** Logs the start of a lasting absence as a row without a disruption, so that a later leader's write-off covers all of it. */
+    public void onNeighbourDisconnected(String neighbourId) {
+        reader.scheduler().schedule(MIN_ABSENCE_MS, () -> {
+            if (participant.getAbsenceMs(neighbourId) < MIN_ABSENCE_MS
+                    || state.getHeader().getVerifiedTerm() == 0) {
+                return;
+            }
+            Termination stored = log.findTermination(neighbourId);
+            if (stored == null || (stored.getComplete() && stored.getReconnected())) {
+                appendOrder(Termination.newBuilder()
+                        .setReservationId(neighbourId)
+                        .setComplete(true)
+                        .setAbsenceStartS(getAbsenceStartS(neighbourId)));
+            }
+        });
+    }
+
+    /** A loss of data can bring back the row of an absence that has ended since. */
+    private long getAbsenceStartS(String neighbourId) {
+        long startS = (environment.getDomainTimeMs() - participant.getAbsenceMs(neighbourId)) / 1000;
+        Termination stored = log.findTermination(neighbourId);
+        return stored != null
+                        && stored.hasAbsenceStartS()
+                        && !stored.getReconnected()
+                        && !state.getHeader().hasRecovery()
+                        && stored.getAbsenceStartS() >= state.getHeader().getSuspendedUntilMs() / 1000
+                ? Math.min(startS, stored.getAbsenceStartS())
+                : startS;
     }
 
     /** Keeps an order of format version 3 from covering later holds. */
@@ -283,7 +313,7 @@ public final class TerminationHandler {
                 .setDisruption(createDisruption(reason).setWrittenOffDomain(neighbourId))
                 .setActor(actor)
                 .setMaxHoldSeq(state.getNextDecisionSeq() - 1)
-                .setAbsenceStartS((environment.getDomainTimeMs() - absenceMs) / 1000)
+                .setAbsenceStartS(getAbsenceStartS(neighbourId))
                 .build();
         if (neighbourId.equals(state.getDomainId())
                 || state.getConfig().getMessage().getDirectory().getDomainsList().stream()

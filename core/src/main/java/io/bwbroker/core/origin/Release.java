@@ -11,6 +11,7 @@ import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.AttemptRecord;
+import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LogRecord;
@@ -138,6 +139,7 @@ final class Release extends Operation {
     }
 
     private void appendReleased(Reservation released) {
+        reportLateOutages(released);
         coordinator
                 .getLog()
                 .append(LogRecord.newBuilder().setReservation(released))
@@ -146,6 +148,25 @@ final class Release extends Operation {
                     coordinator.removeRelease(key);
                     notifyListeners(released);
                 });
+    }
+
+    /** Appends an {@code IMPAIRED} event for each outage whose notice the release has overtaken. */
+    private void reportLateOutages(Reservation released) {
+        LeaderLog log = coordinator.getLog();
+        for (Disruption outage : released.getDisruptionsList()) {
+            Reservation stored = Objects.requireNonNull(log.findReservation(key));
+            if (!Disruptions.isTermination(outage)
+                    && !stored.getNeverConfirmed()
+                    && !stored.getDisruptionsList().contains(outage)) {
+                Reservation impaired = stored.toBuilder().addDisruptions(outage).build();
+                log.append(
+                        coordinator.getFeeds().needsRow(impaired)
+                                ? coordinator.getFeeds().createOutageRecord(impaired, outage, /* isNew= */ true)
+                                : LogRecord.newBuilder()
+                                        .setReservation(impaired)
+                                        .setImpairment(true));
+            }
+        }
     }
 
     private AttemptRecord getAttemptRecord() {

@@ -120,6 +120,7 @@ final class Transaction {
         @Override
         void finishHeld(Vote vote) {
             members.getFirst().vote = vote;
+            abortAction = () -> coordinator.getParticipant().sendFromOrigin(vote.local, Signal.Type.ABORT);
             decide();
             // The collector would otherwise copy the whole first phase while the commit is in flight.
             members.getFirst().vote = null;
@@ -269,6 +270,7 @@ final class Transaction {
         LocalAttempt local = Objects.requireNonNull(member.signal).local;
         if (Offers.isWithinPriceLimit(member.reservation, offers)) {
             Reservation.Builder routed = member.reservation.toBuilder()
+                    .setStartS(local.getStartS())
                     .clearPath()
                     .addAllPath(local.attempt().getLinksList());
             member.closeSignal();
@@ -293,6 +295,10 @@ final class Transaction {
 
     /** Appends the decision and sends {@code COMMIT}. Every member has its vote. */
     void decide() {
+        if (!areAmountsInRange()) {
+            refuseByOrigin(members.getFirst(), Refusal.Reason.PRICE, "", AmountRange.DETAIL);
+            return;
+        }
         if (group == null) {
             appendDecision(members.getFirst());
         } else {
@@ -320,6 +326,21 @@ final class Transaction {
         } else if (permit != null) {
             permit.release();
         }
+    }
+
+    private boolean areAmountsInRange() {
+        if (group == null && !Feeds.isChange(members.getFirst().reservation)) {
+            return true;
+        }
+        AmountRange range = new AmountRange(
+                coordinator,
+                group == null
+                        ? List.of()
+                        : coordinator
+                                .getFeeds()
+                                .listReservations(group.getCustomer(), group.getReleasedRequestIdsList()));
+        members.forEach(member -> range.addVote(getVote(member)));
+        return range.isInRange();
     }
 
     private void appendDecision(Member member) {

@@ -138,7 +138,9 @@ record Admitter(
     }
 
     private Verdict.Admissible addReplacement(LocalAttempt local, Verdict.Admissible verdict, Hold old) {
-        long takeoverS = clockGuard.boundEventTimeS(local.getArrivalMs() / 1000);
+        // The replacement is charged from its arrival, which checkTimes has bounded.
+        long arrivalS = local.getArrivalMs() / 1000;
+        long takeoverS = Math.min(arrivalS, clockGuard.boundEventTimeS(arrivalS));
         Allocation sold = old.getAllocation();
         Offer offer = new Purchase(old.getOffer(), sold)
                 .createReplacementOffer(

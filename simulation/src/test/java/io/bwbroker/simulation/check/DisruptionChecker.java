@@ -76,15 +76,26 @@ final class DisruptionChecker {
                     .filter(type -> !FEED_TYPES.contains(type))
                     .map(Event.Type::name)
                     .collect(Collectors.joining(" "));
-            String confirmed = "CONFIRMED"
-                    + (domain.impairedRequestIds.contains(reservation.getRequestId()) ? "( IMPAIRED)+" : "");
+            boolean hasOutage = reservation.getDisruptionsList().stream()
+                    .anyMatch(known -> !known.getLink().isEmpty());
+            verify(types.contains("IMPAIRED") == hasOutage, "the events of %s are %s", reservation, types);
+            String confirmed = "CONFIRMED( IMPAIRED)*";
             String expected = switch (reservation.getPhase()) {
                 case REFUSED -> "REFUSED";
+                // REPLACED precedes the release, which can bring an outage.
                 case RELEASED ->
-                    confirmed + (reservation.getReplacedBy().isEmpty() ? " (RELEASED|TERMINATED)" : " REPLACED");
+                    confirmed
+                            + (reservation.getReplacedBy().isEmpty()
+                                    ? " (RELEASED|TERMINATED)"
+                                    : " REPLACED( IMPAIRED)*");
                 default -> confirmed;
             };
-            verify(types.matches(expected), "the events of %s are %s, not %s", id, types, expected);
+            verify(
+                    types.matches(reservation.getNeverConfirmed() ? "TERMINATED" : expected),
+                    "the events of %s are %s, not %s",
+                    id,
+                    types,
+                    expected);
             verify(
                     reservation.getPhase() == Reservation.Phase.RELEASED
                             || model.getDomains().stream().noneMatch(other -> other.hasTerminated(id)),

@@ -12,6 +12,7 @@ import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.Decision;
+import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
@@ -34,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -43,10 +45,7 @@ import java.util.stream.Stream;
 public final class DomainModel {
     final FeedChecker feeds = new FeedChecker(this);
 
-    /** Those whose outage the origin has recorded before their release. */
-    final Set<String> impairedRequestIds = new HashSet<>();
-
-    /** Each a reroute and a stalled commit that it did not wait for. */
+    /** Each a reroute and a stalled commit that it did not wait for. They share links only if the reroute may. */
     private final Set<Set<String>> concurrentRequestIds = new HashSet<>();
 
     private final String id;
@@ -191,7 +190,7 @@ public final class DomainModel {
                             .build());
         }
         return attemptRecord.getReleaseReceiptsCount() >= previousCount
-                && attemptRecord.getDisruptionsCount() >= previous.getDisruptionsCount()
+                && keepsDisruptions(previous.getDisruptionsList(), attemptRecord.getDisruptionsList())
                 && attemptRecord.equals(previous.toBuilder()
                         .setAwaitsUpstreamRelease(
                                 previous.getAwaitsUpstreamRelease() && attemptRecord.getAwaitsUpstreamRelease())
@@ -202,6 +201,20 @@ public final class DomainModel {
                                 .getReleaseReceiptsList()
                                 .subList(previousCount, attemptRecord.getReleaseReceiptsCount()))
                         .build());
+    }
+
+    /** A credited record only gains disruptions. A termination may turn out to be earlier, or to have ended an unconfirmed attempt. */
+    private static boolean keepsDisruptions(List<Disruption> previous, List<Disruption> disruptions) {
+        return disruptions.size() >= previous.size()
+                && IntStream.range(0, previous.size()).allMatch(index -> {
+                    Disruption later = disruptions.get(index);
+                    Disruption.Builder expected = previous.get(index).toBuilder();
+                    if (expected.getLink().isEmpty()) {
+                        expected.setStartS(Math.min(expected.getStartS(), later.getStartS()))
+                                .setUnconfirmed(expected.getUnconfirmed() || later.getUnconfirmed());
+                    }
+                    return later.equals(expected.build());
+                });
     }
 
     private void putAttemptRecord(ByteString attemptKey, AttemptRecord attemptRecord) {
@@ -248,9 +261,6 @@ public final class DomainModel {
                     .forEach(stalled -> concurrentRequestIds.add(
                             ImmutableSet.of(stalled.getRequestId(), reservation.getRequestId())));
         }
-        if (Reservations.isBooked(reservation) && reservation.getDisruptionsCount() > 0) {
-            impairedRequestIds.add(reservation.getRequestId());
-        }
         if (Reservations.isBooked(reservation)
                 && previous != null
                 && previous.getPhase() == Reservation.Phase.COMMITTING) {
@@ -275,8 +285,9 @@ public final class DomainModel {
                                 || !Reservations.isBooked(other)
                                 || isSameLeg(other, confirmed)
                                 || !Reservations.overlap(other, confirmed)
-                                || concurrentRequestIds.contains(
-                                        ImmutableSet.of(other.getRequestId(), confirmed.getRequestId()))
+                                || (other.getMayShareLinks()
+                                        && concurrentRequestIds.contains(
+                                                ImmutableSet.of(other.getRequestId(), confirmed.getRequestId())))
                                 || RequestChecker.areDiverse(other, confirmed),
                         "%s is not diverse from %s",
                         confirmed,

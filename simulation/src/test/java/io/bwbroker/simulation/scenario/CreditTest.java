@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.within;
 import com.google.common.collect.ImmutableMap;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.Event;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Hop;
@@ -147,6 +148,9 @@ class CreditTest {
                 .extracting(Disruption::getLink)
                 .containsExactly("d3-destination");
         assertDeliveredTime("feed", released.getReleasedAtS() - feed.getStartS() - 300);
+        assertThat(scenario.getHistory("d0").listEvents(CheckedClient.CUSTOMER, 0, 10))
+                .extracting(Event::getType)
+                .containsExactly(Event.Type.CONFIRMED, Event.Type.IMPAIRED, Event.Type.RELEASED);
     }
 
     @Test
@@ -301,6 +305,41 @@ class CreditTest {
                 .extracting(Disruption::getStartS)
                 .hasSize(65)
                 .contains(feed.getStartS());
+    }
+
+    @Test
+    void writeOffAfterAFailoverCreditsWhatEndedDuringTheAbsence() {
+        scenario.reserve("feed", scenario.createRequest(10).setDurationS(10));
+        base.stop("d1");
+        base.runForMs(30_000);
+        base.getGroup("d0").electLeader(0);
+        base.runForMs(1_000);
+
+        scenario.writeOff("d0", "d1");
+
+        assertThat(scenario.getNetMicros("d0", "feed")).isZero();
+    }
+
+    @Test
+    void inheritedReplacementHasTheStartOfItsAttempt() {
+        scenario.reserve("old", scenario.createRequest(-60));
+        base.dropSignals("d1", "d0", Signal.Type.HELD);
+        base.getGroup("d1").setCommitsBlocked(true);
+        scenario.startRequest("new", createReplacement("old").setMbps(1));
+        base.stop("d0");
+        base.getGroup("d1").electLeader(0);
+        base.getGroup("d1").setCommitsBlocked(false);
+        base.runForMs(70_000);
+        base.start("d0");
+        base.runForMs(2_000);
+        base.getGroup("d0").electLeader(0);
+
+        deliverAllSignals();
+
+        Reservation replacement = scenario.getReservation("new");
+        assertThat(replacement.getStartS())
+                .isEqualTo(Envelope.parseAttempt(replacement.getAttempt()).getStartS())
+                .isEqualTo(scenario.getReservation("old").getReleasedAtS());
     }
 
     /** The last outages of the longer series are adjacent, so that their hull has no gap. */

@@ -1,0 +1,76 @@
+package io.bwbroker.core.origin;
+
+import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.proto.FeedStatusOrBuilder;
+import io.bwbroker.proto.Reservation;
+import java.math.BigInteger;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Checks that the sums in the documents of a change and of its feeds fit 64 bits. The total of one reservation always does. */
+final class AmountRange {
+    static final String DETAIL = "a sum of the amounts exceeds " + Long.MAX_VALUE + " micros";
+
+    private final Coordinator coordinator;
+    private final Map<String, BigInteger> netMicrosByFeedId = new HashMap<>();
+    private BigInteger chargeMicros = BigInteger.ZERO;
+    private BigInteger creditMicros = BigInteger.ZERO;
+
+    /** {@code releases} are what the change releases without a replacement. */
+    AmountRange(Coordinator coordinator, List<Reservation> releases) {
+        this.coordinator = coordinator;
+        long nowS = coordinator.getFeeds().getNowS();
+        releases.stream()
+                .filter(Reservations::isBooked)
+                .forEach(booked -> addAmounts(
+                        booked, 0, Reservations.sumCreditsMicros(Release.begin(coordinator.getLog(), booked, nowS))));
+    }
+
+    void addVote(Transaction.Vote vote) {
+        Reservation member = vote.accepted().build();
+        Reservation old = coordinator.getFeeds().findReplaced(member);
+        addAmounts(
+                member,
+                member.getTotalMicros(),
+                old == null
+                        ? 0
+                        : Reservations.sumCreditsMicros(
+                                Release.beginReplacement(coordinator.getLog(), old, member, vote.offers())));
+    }
+
+    boolean isInRange() {
+        return fitsLong(chargeMicros)
+                && fitsLong(creditMicros)
+                && netMicrosByFeedId.values().stream().allMatch(AmountRange::fitsLong);
+    }
+
+    /** Returns whether the sums of a revision's {@code quote} fit. */
+    static boolean isInRange(FeedStatusOrBuilder quote) {
+        BigInteger charges = BigInteger.ZERO;
+        BigInteger credits = BigInteger.valueOf(quote.getReleaseCreditMicros());
+        for (Reservation member : quote.getReservationsList()) {
+            charges = charges.add(BigInteger.valueOf(member.getTotalMicros()));
+            credits = credits.add(BigInteger.valueOf(member.getReplacedCreditMicros()));
+        }
+        return fitsLong(charges) && fitsLong(credits);
+    }
+
+    private void addAmounts(Reservation reservation, long addedChargeMicros, long addedCreditMicros) {
+        chargeMicros = chargeMicros.add(BigInteger.valueOf(addedChargeMicros));
+        creditMicros = creditMicros.add(BigInteger.valueOf(addedCreditMicros));
+        String feedId = Reservations.getFeedId(reservation);
+        BigInteger netMicros = netMicrosByFeedId.computeIfAbsent(feedId, _ -> {
+            Reservation first = coordinator.getFeeds().findReservation(reservation.getCustomer(), feedId);
+            return BigInteger.valueOf(
+                    first != null && Reservations.wasConfirmed(first)
+                            ? coordinator.getFeeds().getFeed(first).getNetMicros()
+                            : 0);
+        });
+        netMicrosByFeedId.put(feedId, netMicros.add(BigInteger.valueOf(addedChargeMicros - addedCreditMicros)));
+    }
+
+    private static boolean fitsLong(BigInteger micros) {
+        return micros.bitLength() < Long.SIZE;
+    }
+}
