@@ -20,7 +20,6 @@ import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.StoreReader;
-import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
@@ -402,11 +401,8 @@ final class Feeds {
     }
 
     private static PendingRelease createPendingRelease(Group group, List<Reservation> booked, long arrivalMs) {
-        // The backups come first, so that the later pages need not list them in each part of the primary.
-        PendingRelease.Builder release = PendingRelease.newBuilder()
-                .addAllRequestIds(Lists.transform(
-                        booked.size() > Sweep.PAGE_SIZE ? booked.reversed() : booked, Reservation::getRequestId))
-                .setChangesIntent(group.getChangesCount() == 0);
+        PendingRelease.Builder release =
+                ReleasePage.createPendingRelease(booked).setChangesIntent(group.getChangesCount() == 0);
         if (!group.getGroupId().isEmpty()) {
             release.setGroupRelease(GroupRelease.newBuilder()
                     .setGroupId(group.getGroupId())

@@ -1,5 +1,6 @@
 package io.bwbroker.core.origin;
 
+import com.google.common.collect.Lists;
 import io.bwbroker.core.model.feed.FeedEditor;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.state.LeaderLog;
@@ -23,6 +24,13 @@ final class ReleasePage {
     ReleasePage(Feeds feeds, LeaderLog log) {
         this.feeds = feeds;
         this.log = log;
+    }
+
+    static PendingRelease.Builder createPendingRelease(List<Reservation> booked) {
+        // The backups come first, so that the later pages need not list them in each part of the primary.
+        return PendingRelease.newBuilder()
+                .addAllRequestIds(Lists.transform(
+                        booked.size() > Sweep.PAGE_SIZE ? booked.reversed() : booked, Reservation::getRequestId));
     }
 
     boolean isFull() {
@@ -65,7 +73,8 @@ final class ReleasePage {
         // admitted.
         long releasedAtS =
                 release.hasGroupRelease() ? release.getGroupRelease().getArrivalMs() / 1000 : feeds.getNowS();
-        Reservation.Builder row = Release.begin(log, booked, releasedAtS);
+        Reservation.Builder row =
+                Release.begin(log, booked, release.hasReleasedAtS() ? release.getReleasedAtS() : releasedAtS);
         if (release.hasGroupRelease()) {
             row.setGroupRelease(
                     release.getGroupRelease().toBuilder().setCreditMicros(Reservations.sumCreditsMicros(row)));

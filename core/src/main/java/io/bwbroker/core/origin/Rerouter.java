@@ -3,6 +3,7 @@ package io.bwbroker.core.origin;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.feed.FeedEditor;
 import io.bwbroker.core.model.feed.FeedPlanner;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.HealthReport;
@@ -333,12 +334,23 @@ final class Rerouter {
                                         .build()))
                         .markAwaited();
             }
-            listEnded(feed)
-                    .forEach(ended -> coordinator.startRelease(
-                            Release.begin(log, ended, clockGuard.getPastEndS()).build()));
+            releaseEnded(listEnded(feed));
         }
         startTimesMs.remove(watch);
         scheduler.enqueue(this::drainPage);
+    }
+
+    /** Leaves {@code ended}, which are of one feed, to {@link PendingReleases}. */
+    private void releaseEnded(List<Reservation> ended) {
+        if (ended.isEmpty()) {
+            return;
+        }
+        FeedEditor editor = new FeedEditor(feeds.getFeed(ended.getFirst()));
+        editor.addPendingRelease(ReleasePage.createPendingRelease(ended)
+                .setReleasedAtS(clockGuard.getPastEndS())
+                .build());
+        log.append(feeds.createRecord(editor.getState(), Event.getDefaultInstance()));
+        coordinator.getPendingReleases().resumeFeed(editor.getCustomer(), Reservations.getFeedId(ended.getFirst()));
     }
 
     /** Returns null while a transaction changes the feed. The next pass visits it again. */

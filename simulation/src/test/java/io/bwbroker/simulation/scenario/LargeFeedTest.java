@@ -10,9 +10,11 @@ import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.Extension;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.GroupStatus;
+import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.simulation.check.ClientCall;
+import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +96,25 @@ class LargeFeedTest {
     }
 
     @Test
+    void impairedFeedIsReleasedInPagesAtItsEnd() {
+        long startS = feeds.getNowS();
+        ReservationRequest.Builder request = createRequest().setStartS(startS).setDurationS(60);
+        feeds.reserve("feed", request);
+        addBackups(255, request).getValue();
+        declareAccessOutage("power", startS, startS + 60);
+
+        scenario.federation.getScheduler().runUntil(() -> countBooked() < 256, 90_000);
+
+        assertThat(countBooked()).isEqualTo(256 - Sweep.PAGE_SIZE);
+        scenario.crashLeader("d0");
+        scenario.finishAndExpect("feed", Reservation.Phase.RELEASED);
+        assertThat(scenario.getModel("d0").getReservations().values())
+                .hasSize(256)
+                .allMatch(Reservations::isSettled);
+        assertThat(feeds.getFeed().getState(feeds.getNowS())).isEqualTo("ended");
+    }
+
+    @Test
     void membersOfAGroupCountTogetherTowardTheSizeOfAFeed() {
         feeds.reserve("feed", createRequest());
         IntStream.range(0, 3).forEach(_ -> addBackups(256).getValue());
@@ -133,6 +154,18 @@ class LargeFeedTest {
         return FeedScenario.createRequest().setMbps(1);
     }
 
+    /** No route avoids the access link of the destination. */
+    private void declareAccessOutage(String outageId, long startS, long endS) {
+        Outage outage = Outage.newBuilder()
+                .setId(outageId)
+                .setLink(FederationSpec.getDestination("z"))
+                .setStartS(startS)
+                .setEndS(endS)
+                .build();
+        feeds.<Outage>call("z", (broker, callback) -> broker.putOutage("operator", outage, callback))
+                .getValue();
+    }
+
     private String createId() {
         return "%0128d".formatted(idCount++);
     }
@@ -144,8 +177,11 @@ class LargeFeedTest {
     }
 
     private ClientCall<GroupStatus> addBackups(int count) {
-        ReservationRequest backup =
-                createRequest().setDurationS(30 * 86_400).setDiverseFrom(feedId).build();
+        return addBackups(count, createRequest().setDurationS(30 * 86_400));
+    }
+
+    private ClientCall<GroupStatus> addBackups(int count, ReservationRequest.Builder request) {
+        ReservationRequest backup = request.setDiverseFrom(feedId).build();
         Map<String, ReservationRequest> requests = new LinkedHashMap<>();
         IntStream.range(0, count).forEach(_ -> requests.put(createId(), backup));
         return putGroup(requests, Map.of());
