@@ -1,6 +1,7 @@
 package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.FeedSettings;
 import io.bwbroker.core.model.feed.FeedState;
@@ -13,7 +14,9 @@ import io.bwbroker.proto.DepositedRow;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRecord;
 import io.bwbroker.proto.Group;
+import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +28,15 @@ public record DepositRebuilder(Coordinator coordinator) {
         ByteString key = Reservations.createKey(deposited);
         Reservation stored = coordinator.getLog().findReservation(key);
         if (stored == null || stored.getPhase() == Reservation.Phase.UNDECIDED) {
-            if (deposited.getPhase() == Reservation.Phase.REFUSED && coordinator.findOperation(key) == null) {
-                appendRecord(LogRecord.newBuilder().setReservation(deposited));
+            if (!Reservations.wasConfirmed(deposited) && coordinator.findOperation(key) == null) {
+                Reservation refused =
+                        deposited.getPhase() == Reservation.Phase.REFUSED ? deposited : createWrittenOff(deposited);
+                coordinator.getLog().appendAtomically(() -> {
+                    // Only the refusal of an open request causes an event.
+                    appendRecord(LogRecord.newBuilder()
+                            .setReservation(refused.toBuilder().setPhase(Reservation.Phase.UNDECIDED)));
+                    appendRecord(LogRecord.newBuilder().setReservation(refused));
+                });
             }
         } else if (stored.getAttempt().equals(deposited.getAttempt())) {
             Reservation updated = addDepositedFields(stored, deposited);
@@ -34,7 +44,7 @@ public record DepositRebuilder(Coordinator coordinator) {
                 appendRecord(LogRecord.newBuilder().addRelatedReservations(updated));
             }
             beginDepositedRelease(key);
-        } else {
+        } else if (!stored.getNeverConfirmed() || !deposited.getNeverConfirmed()) {
             coordinator
                     .getEnvironment()
                     .logEvent(
@@ -43,6 +53,25 @@ public record DepositRebuilder(Coordinator coordinator) {
                                     coordinator.getState().getDomainId(), stored.getCustomer(), stored.getRequestId()),
                             "a deposit has phase=" + deposited.getPhase() + ", and the later outcome stands");
         }
+    }
+
+    /** No neighbour need have the commit of {@code released}, so it gets its 410 as an undecided request would. A commit that returns replaces the result. */
+    private Reservation createWrittenOff(Reservation released) {
+        String domainId = coordinator.getState().getDomainId();
+        return released.toBuilder()
+                .setPhase(Reservation.Phase.REFUSED)
+                .clearAttempt()
+                .clearPath()
+                .clearTotalMicros()
+                .clearReleasedAtS()
+                .clearHops()
+                .addHops(Hop.newBuilder().setDomain(domainId))
+                .setRefusal(Refusal.newBuilder()
+                        .setReason(Refusal.Reason.UNREACHABLE)
+                        .setDomain(domainId)
+                        .setRule(Limits.WRITE_OFF_RULE)
+                        .setDetail("a carrier on its path was written off"))
+                .build();
     }
 
     /** Stores the reservation with {@code key} as {@code RELEASING} if it was released, and the signal has reached nobody. */

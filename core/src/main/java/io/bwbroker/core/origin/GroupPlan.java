@@ -137,6 +137,10 @@ final class GroupPlan {
         for (String requestId : recovered.getRequestIdsList()) {
             if (!requestId.isEmpty() && !group.getRequestIdsList().contains(requestId)) {
                 Reservation member = feeds.findReservation(group.getCustomer(), requestId);
+                if (member == null && coordinator.getState().findRecoveryState() == null) {
+                    // A deposit names it, and the only neighbour that had its commit is gone.
+                    continue;
+                }
                 if (member == null || !Reservations.wasConfirmed(member)) {
                     throw new InvalidInputException(
                             Reply.Kind.UNAVAILABLE, "", "the reservation " + requestId + " is being recovered");
@@ -207,13 +211,16 @@ final class GroupPlan {
         if (feed.feed().getReleased() || feed.feed().getChangedMs() > feeds.getArrivalMs(recovered)) {
             return null;
         }
-        // A recovered member or release has set the intent, and extend_s must not apply twice.
-        boolean hasIntent = Stream.concat(
-                        feeds.listReservations(group.getCustomer(), recovered.getRequestIdsList()).stream(),
-                        feeds.listReleased(recovered).stream())
-                .anyMatch(member ->
-                        Reservations.getFeedId(member).equals(feed.feed().getFeedId()));
-        boolean lacksMembers = recovered.getRequestIdsList().contains("");
+        // A deposit, or a recovered member or release, has set the intent, and extend_s must not apply twice.
+        boolean hasIntent = recovered.getChangesCount() > 0
+                || Stream.concat(
+                                feeds.listReservations(group.getCustomer(), recovered.getRequestIdsList()).stream(),
+                                feeds.listReleased(recovered).stream())
+                        .anyMatch(member -> Reservations.getFeedId(member)
+                                .equals(feed.feed().getFeedId()));
+        boolean lacksMembers = feeds.listReservations(group.getCustomer(), recovered.getRequestIdsList())
+                        .size()
+                < recovered.getRequestIdsCount();
         try {
             FeedPlanner.Plan plan = resolver.resolveRevision(
                     feed, revision, hasIntent ? feed.getIntent() : Revisions.reviseIntent(feed.getIntent(), revision));

@@ -67,7 +67,11 @@ public record ReservationRebuilder(Coordinator coordinator) {
     public LogRecord.Builder createRecord(
             LocalAttempt local, CommitReceipt receipt, AttemptRecord attemptRecord, ReleaseReceipt release) {
         Reservation reservation = findReservation(local, local.attempt().getRequestId());
-        if (reservation == null || reservation.getPhase() == Reservation.Phase.UNDECIDED) {
+        if (reservation == null
+                || reservation.getPhase() == Reservation.Phase.UNDECIDED
+                || (reservation.getPhase() == Reservation.Phase.REFUSED
+                        && reservation.getNeverConfirmed()
+                        && findWrittenOff(local) != null)) {
             reservation = Offers.addPrices(
                             ReservationReceipts.expand(receipt.getReservation(), local),
                             local.attempt().getDomainsList(),

@@ -2,7 +2,6 @@ package io.bwbroker.core.recovery;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
-import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.Reservations;
@@ -14,6 +13,7 @@ import io.bwbroker.core.signalling.ReservationReceipts;
 import io.bwbroker.core.state.ConfigChanges;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.CommitReceipt;
@@ -24,16 +24,21 @@ import io.bwbroker.proto.DepositChunkRecord;
 import io.bwbroker.proto.DepositedRow;
 import io.bwbroker.proto.FeedRecord;
 import io.bwbroker.proto.Group;
+import io.bwbroker.proto.GroupReceipt;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogCounters;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.ReleaseReceipt;
 import io.bwbroker.proto.Reservation;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -108,7 +113,7 @@ record DepositAdopter(
         }
         for (Reservation reservation : deposit.getReservationsList()) {
             ByteString key = Reservations.createKey(reservation);
-            if (updateRow(id, key, row -> row.setReservation(reservation))) {
+            if (updateRow(id, key, row -> row.setReservation(reservation)) && Deposits.hasOutcome(reservation)) {
                 rebuilder.adoptReservation(reservation);
                 reservationKeys.add(key);
             }
@@ -126,6 +131,52 @@ record DepositAdopter(
             }
         }
         groupKeys.forEach(rebuilder::adoptGroup);
+        adoptLocalRecords(reservationKeys, recordAdopter);
+    }
+
+    /** {@code member} proves the decision of its group, and so also of the members within this domain that have no deposited outcome. */
+    void adoptLocalSiblings(VerifiedRecord member, Consumer<BorderRecord> recordAdopter) {
+        Attempt attempt = member.local().attempt();
+        Function<String, ByteString> createKey =
+                requestId -> StoreKeys.createReservationKey(attempt.getCustomer(), requestId);
+        if (member.receipt().hasGroup()
+                && !member.local().isLast()
+                && !Deposits.hasOutcome(Deposits.getRow(log::find, createKey.apply(attempt.getRequestId()))
+                        .getReservation())) {
+            ByteString groupKey = StoreKeys.createGroupKey(
+                    attempt.getCustomer(), member.receipt().getReservation().getGroupId());
+            adoptLocalRecords(
+                    findSubmittedGroup(groupKey).getRequestIdsList().stream()
+                            .map(createKey)
+                            .toList(),
+                    recordAdopter);
+        }
+    }
+
+    /** Returns the empty group if neither a deposit nor the restored state has it. */
+    private Group findSubmittedGroup(ByteString key) {
+        DepositedRow row = Deposits.getRow(log::find, key);
+        return row.hasGroup() ? row.getGroup() : Objects.requireNonNullElse(log.findGroup(key), row.getGroup());
+    }
+
+    /** Returns null unless a sibling's receipt has shown that {@code member} was decided. */
+    private @Nullable GroupReceipt createGroupReceipt(Reservation member) {
+        ByteString key = StoreKeys.createGroupKey(member.getCustomer(), member.getGroupId());
+        Group stored = log.findGroup(key);
+        int index = findSubmittedGroup(key).getRequestIdsList().indexOf(member.getRequestId());
+        long sequence = LocalAttempt.parseStored(member.getAttempt(), state.getDomainId())
+                .attempt()
+                .getSequence();
+        return stored == null || index < 0 || !stored.getDecidedSequencesList().contains(sequence)
+                ? null
+                : GroupReceipt.newBuilder()
+                        .setMemberIndex(index)
+                        .setMemberCount(findSubmittedGroup(key).getRequestIdsCount())
+                        .setDigest(stored.getDigest())
+                        .build();
+    }
+
+    private void adoptLocalRecords(Collection<ByteString> reservationKeys, Consumer<BorderRecord> recordAdopter) {
         for (ByteString key : reservationKeys) {
             BorderRecord record =
                     createLocalRecord(Deposits.getRow(log::find, key).getReservation());
@@ -167,6 +218,13 @@ record DepositAdopter(
                         .clearGroupRelease()
                         .clearDisruptions()
                         .build()));
+        if (!Deposits.hasOutcome(deposited)) {
+            GroupReceipt group = createGroupReceipt(deposited);
+            if (group == null) {
+                return null;
+            }
+            receipt.setGroup(group);
+        }
         if (hold.hasReplacement()) {
             receipt.setContext(hold.getContext())
                     .setReplacedCreditMicros(hold.getReplacement().getCreditMicros());
@@ -191,25 +249,23 @@ record DepositAdopter(
 
     private void adoptOutage(long id, ConfigChangeEntry entry) {
         Outage outage = entry.getChange().getPutOutage();
-        // The operator may have declared the outage again before this deposit has returned.
-        boolean isCurrent = state.getConfig().getMessage().getOutagesList().stream()
-                .noneMatch(other -> other.equals(outage)
-                        || (!outage.hasWithdrawnAtS()
-                                && other.getId().equals(outage.getId())
-                                && other.getSerial() > outage.getSerial()));
-        if (updateRow(id, Table.CONFIG_CHANGE.createKey(outage.getSerial()), row -> row.setOutage(outage))
-                && isCurrent) {
-            try {
-                configChanges.append(entry.getActor(), entry.getChange(), /* skipsDeposit= */ true);
-            } catch (InvalidInputException e) {
-                configChanges
-                        .environment()
-                        .logEvent(
-                                "configuration_lost",
-                                "",
-                                "declare the outage " + outage.getId() + " of link=" + outage.getLink() + " again: "
-                                        + e.getMessage());
-            }
+        if (!updateRow(id, Table.CONFIG_CHANGE.createKey(outage.getSerial()), row -> row.setOutage(outage))
+                || state.getConfig().getMessage().getOutagesList().contains(outage)) {
+            return;
+        }
+        configChanges.appendRecoveredOutage(entry.getActor(), outage);
+        // The operator may have declared the outage again before this deposit has returned, which withdraws the earlier
+        // one.
+        List<Outage> declarations = state.getConfig().getMessage().getOutagesList().stream()
+                .filter(other -> other.getId().equals(outage.getId()) && !other.hasWithdrawnAtS())
+                .sorted(Comparator.comparingLong(Outage::getSerial))
+                .toList();
+        for (int i = 1; i < declarations.size(); i++) {
+            configChanges.appendRecoveredOutage(
+                    entry.getActor(),
+                    declarations.get(i - 1).toBuilder()
+                            .setWithdrawnAtS(declarations.get(i).getDeclaredAtS())
+                            .build());
         }
     }
 

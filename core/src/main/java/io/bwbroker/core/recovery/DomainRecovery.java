@@ -294,6 +294,7 @@ final class DomainRecovery {
         VerifiedRecord verified = records.verifyRecord(record, neighbourId);
         if (verified != null) {
             deferred.adoptOrDefer(neighbourId, record, verified);
+            deposits.adoptLocalSiblings(verified, local -> adoptRecord(neighbourId, local));
         }
         return verified != null;
     }

@@ -8,6 +8,7 @@ import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.MaintenanceWindow;
+import io.bwbroker.proto.Outage;
 import java.time.Instant;
 import java.util.Locale;
 
@@ -28,10 +29,7 @@ public record ConfigChanges(DomainState state, LeaderLog log, ClockGuard clockGu
 
     /** @throws InvalidInputException if {@code change} does not apply, or leaves a link less capacity than its load */
     public PendingEntry append(String actor, ConfigChange change) {
-        return append(actor, change, /* skipsDeposit= */ false);
-    }
 
-    public PendingEntry append(String actor, ConfigChange change, boolean skipsDeposit) {
         ConfigValidator.validateChange(state.getDomainId(), state.getConfig().getMessage(), change);
         MaintenanceWindow window = change.getPutMaintenanceWindow();
         switch (change.getChangeCase()) {
@@ -44,6 +42,15 @@ public record ConfigChanges(DomainState state, LeaderLog log, ClockGuard clockGu
             case REMOVE_SITE -> checkUnused(change.getRemoveSite());
             default -> {}
         }
+        return appendRecord(actor, change, /* skipsDeposit= */ false);
+    }
+
+    /** The restored configuration may lack the link of {@code outage}, which then applies once the operator has added that again. */
+    public void appendRecoveredOutage(String actor, Outage outage) {
+        appendRecord(actor, ConfigChange.newBuilder().setPutOutage(outage).build(), /* skipsDeposit= */ true);
+    }
+
+    private PendingEntry appendRecord(String actor, ConfigChange change, boolean skipsDeposit) {
         PendingEntry entry = log.append(LogRecord.newBuilder()
                 .setSkipsDeposit(skipsDeposit)
                 .setConfigChange(ConfigChangeEntry.newBuilder()

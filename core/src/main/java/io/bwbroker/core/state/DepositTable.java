@@ -86,7 +86,7 @@ final class DepositTable {
         }
     }
 
-    /** This origin commits {@code hold}. {@code decided} is deposited now if no later record repeats it. */
+    /** This origin commits {@code hold}. {@code decided} is deposited now if no later record repeats it, or if the commit of a sibling decides it. */
     void collectCommit(Hold hold, @Nullable Reservation decided, Transaction transaction) {
         if (Deposits.isLocal(hold)) {
             getContent(transaction)
@@ -100,6 +100,10 @@ final class DepositTable {
                     .addReservations(Deposits.reduceReservation(decided.toBuilder()
                             .setPhase(Reservation.Phase.CONFIRMED)
                             .build()));
+        } else if (decided != null
+                && Deposits.isLocal(hold)
+                && !decided.getGroupId().isEmpty()) {
+            getContent(transaction).addReservations(decided);
         }
     }
 

@@ -95,6 +95,31 @@ class DepositTest {
         scenario.finish();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unansweredGroupIsWholeOrAbsent(boolean commitArrives) {
+        Snapshot backup = scenario.createSnapshot("d0");
+        scenario.dropSignals(
+                commitArrives ? "a" : "d0",
+                commitArrives ? "d0" : "a",
+                commitArrives ? Signal.Type.COMMITTED : Signal.Type.COMMIT);
+        deposits.reserveGroup(
+                "match",
+                Map.of(
+                        "remote",
+                        createRequest("a", 1_000).build(),
+                        "local",
+                        createRequest("d0", 1_000).build()),
+                Map.of());
+        scenario.stop("d0");
+        scenario.deliverAllSignals();
+
+        deposits.restoreDomain("d0", backup);
+
+        assertThat(scenario.getCounts("d0").getChargeCount()).isEqualTo(commitArrives ? 2 : 0);
+        scenario.finish();
+    }
+
     @Test
     void replacementWithinTheOriginKeepsItsOutcome() {
         deposits.reserve("feed", createRequest("z", 1_000));
@@ -252,6 +277,79 @@ class DepositTest {
         assertThat(deposits.getFeed("feed").listBooked(""))
                 .extracting(Reservation::getRequestId)
                 .containsExactly("feed");
+    }
+
+    @Test
+    void writtenOffRequestKeepsItsOutcomeWithoutAnyCommit() {
+        Snapshot backup = scenario.createSnapshot("d0");
+        ReservationRequest.Builder request = createRequest("a", 1_000);
+        scenario.dropSignals("d0", "a", Signal.Type.COMMIT);
+        deposits.reserve("feed", request);
+        scenario.stop("a");
+        deposits.<WriteOffResult>callBroker(
+                "d0", (broker, callback) -> broker.writeOff("operator", "a", "insolvent", callback));
+        deposits.reserve("feed", request);
+        scenario.stop("d0");
+        scenario.deliverAllSignals();
+        scenario.start("a");
+
+        deposits.restoreDomain("d0", backup);
+
+        assertThat(deposits.<Reservation>callBroker(
+                                "d0", (broker, callback) -> broker.reserve(CUSTOMER, "feed", request.build(), callback))
+                        .getValue()
+                        .getNeverConfirmed())
+                .isTrue();
+        assertThat(scenario.getCounts("a").getChargeCount()).isZero();
+    }
+
+    @Test
+    void refusalIsReportedAgain() {
+        Snapshot backup = scenario.createSnapshot("d0");
+        deposits.reserve("large", createRequest("z", 30_000));
+
+        deposits.restoreDomain("d0", backup);
+
+        assertThat(deposits.getHistory("d0").listEvents(CUSTOMER, 0, 10))
+                .extracting(Event::getType)
+                .containsExactly(Event.Type.REFUSED);
+    }
+
+    @Test
+    void outageOfASiteThatTheBackupLacksReturns() {
+        Snapshot backup = scenario.createSnapshot("a");
+        scenario.changeConfig("a", ConfigChange.newBuilder().setAddSite(FederationSpec.createCapacity("new", 1_000)));
+        Outage expected = deposits.<Outage>callBroker(
+                        "a",
+                        (broker, callback) -> broker.putOutage(
+                                "operator", OUTAGE.toBuilder().setLink("new").build(), callback))
+                .getValue();
+
+        deposits.restoreDomain("a", backup);
+
+        assertThat(deposits.<Outage>callBroker("a", (broker, callback) -> broker.getOutage("cut", callback))
+                        .getValue())
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void outageThatWasRepeatedDuringARecoveryStaysWithdrawn() {
+        Snapshot backup = scenario.createSnapshot("a");
+        declareOutage();
+        scenario.stop("d0");
+        scenario.stop("z");
+        scenario.restore("a", backup);
+        scenario.start("a");
+        scenario.runForMs(1_000);
+        declareOutage();
+        scenario.startAndResume("d0", "z");
+        deposits.<Boolean>callBroker("a", (broker, callback) -> broker.withdrawOutage("operator", "cut", callback));
+
+        deposits.restoreDomain("a", backup);
+
+        assertThat(RestoreTest.getFailureKind(
+                        deposits.<Outage>callBroker("a", (broker, callback) -> broker.getOutage("cut", callback))))
+                .isEqualTo(Reply.Kind.NOT_FOUND);
     }
 
     @Test

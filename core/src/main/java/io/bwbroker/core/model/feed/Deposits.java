@@ -44,7 +44,7 @@ public final class Deposits {
 
     /** Drops the request of {@code reservation} if its receipt has it. */
     public static Reservation reduceReservation(Reservation reservation) {
-        return hasReceipt(reservation)
+        return hasReceipt(reservation) && !reservation.getNeverConfirmed()
                 ? reservation.toBuilder().clearRequest().clearIntent().build()
                 : reservation;
     }
