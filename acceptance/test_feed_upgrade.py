@@ -5,10 +5,11 @@ import tarfile
 import unittest
 from typing import ClassVar
 
+from acceptance.create_pending_data import PART_COUNT, PENDING_ARCHIVE_FILE
 from acceptance.feed_histories import ARCHIVE_FILE, MIGRATED_ARCHIVE_FILE, RECOVERABLE_SEEDS, SEEDS, run_histories
 from acceptance.operator_calls import read_events
 from acceptance.release_data import CREATION_TIME_S, ReleaseCluster
-from acceptance.times import DAY_S, HOUR_S, parse_time
+from acceptance.times import DAY_S, HOUR_S, parse_time, wait_until
 from acceptance.topology import Json
 
 EQUAL_FIELD_NAMES = "state source destination mbps backup backup_mbps labels max_price_micros net_micros".split()
@@ -30,6 +31,28 @@ class ArchiveTestCase(unittest.TestCase):
         response = north.send_request("GET", f"/v1/feeds/{request_id}", north.customer_tokens[customer])
         self.assertEqual(response.status, 200, response.text)
         return response.body
+
+
+class PendingChangeTest(ArchiveTestCase):
+    def test_changes_end_beside_a_large_feed(self):
+        self.extract_archive(PENDING_ARCHIVE_FILE)
+        self.cluster.start_nodes()
+        north = self.cluster.domains["north"]
+
+        token = north.customer_tokens["jelvane"]
+        wait_until(
+            "the feed is released", lambda: north.send_request("DELETE", "/v1/feeds/extended", token).status == 200
+        )
+        for request_id in ("extended-x", "replaced"):
+            wait_until(
+                f"{request_id} is released",
+                lambda: north.call_until_final("GET", request_id).body.get("state") == "released",
+            )
+
+        replaced = north.call_until_final("GET", "replaced").body
+        self.assertEqual(replaced["credit_micros"], replaced["total_micros"])
+        self.assertEqual(self.get_feed("jelvane", "replaced")["mbps"], 2)
+        self.assertEqual(len(self.get_feed("jelvane", "large")["reservations"]), 2 * PART_COUNT + 1)
 
 
 class FeedUpgradeTest(ArchiveTestCase):

@@ -72,6 +72,7 @@ final class Feeds {
         this.environment = environment;
         this.migration = new FeedMigration(this, reader, state.getDomainId());
         if (!isIndexed()) {
+            migration.lockFeeds(state.getOpenReservations());
             migration.start();
         }
     }
@@ -216,10 +217,13 @@ final class Feeds {
         for (Reservation pending : members.stream()
                 .sorted(Comparator.comparing(Feeds::isChange).thenComparing(Reservation::getLegId))
                 .toList()) {
-            Reservation member = migration.assignFeed(pending).toBuilder()
-                    .setPhase(Reservation.Phase.CONFIRMED)
-                    .clearLockedFeedIds()
-                    .build();
+            Reservation member = (isListed(pending)
+                            ? migration.assignFeed(pending)
+                            : migration.assignFinalFeed(pending))
+                    .toBuilder()
+                            .setPhase(Reservation.Phase.CONFIRMED)
+                            .clearLockedFeedIds()
+                            .build();
             boolean joins = isChange(member) && !isListed(member);
             List<Reservation> replaced =
                     joins ? addMember(getEditor.apply(member), member, /* confirming= */ true) : List.of();
