@@ -34,6 +34,11 @@ class FeedIntentTest(FeedTestCase):
         moved = self.put_change(replaces=self.feed_id, diverse_from=self.feed_id)
         self.assertEqual(set(moved["path"]) & set(old_path), set())
 
+    def test_replacement_cannot_avoid_an_unknown_reservation(self) -> None:
+        self.book_feed()
+        body = {"replaces": self.feed_id, "diverse_from": create_request_id()}
+        self.call_api(400, "PUT", f"reservations/{create_request_id()}", body)
+
     def test_extension_keeps_terminated_extra_time(self) -> None:
         self.book_feed()
         self.book_backup()

@@ -1241,6 +1241,7 @@ components:
         outcome: {$ref: "#/components/schemas/Outcome"}
         reservations: {type: array, items: {$ref: "#/components/schemas/Reservation"}}
         feeds: {type: array, items: {$ref: "#/components/schemas/Feed"}, description: "The revised feeds, if it is confirmed."}
+        omitted_feed_ids: {type: array, items: {type: string}, description: "The feeds that would make the answer too large. They are not in feeds, and their members lack extensions and backups."}
         cost_micros: {type: integer, format: int64, description: "Its charges less its credits."}
         refused_feed_id: {type: string}
         refused_request_id: {type: string, description: "The member whose refusal ended the group."}
@@ -1273,6 +1274,7 @@ components:
         max_price_micros: {type: integer, format: int64}
         reroute_percent: {$ref: "#/components/schemas/ReroutePercent"}
         labels: {$ref: "#/components/schemas/Labels"}
+        retained_labels: {$ref: "#/components/schemas/Labels", description: "The book. labels that a replacement of all labels has removed. They keep the feed in its schedule."}
         state: {$ref: "#/components/schemas/FeedState"}
         health: {type: string, enum: [ok, unprotected, impaired], description: "That of the worst second of the remaining time."}
         net_micros: {type: integer, format: int64, description: "All charges less all credits."}

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param backupSource null unless the backup has its own, as are {@code backupDestination} and {@code backupMbps}
  * @param path the links that the customer has fixed for the primary; empty if the origin routes
  * @param maxPriceMicros limits the price of each reservation of the feed
+ * @param retainedLabels the {@code book.} labels that a replacement of all labels has removed, or null
  * @param state {@code scheduled}, {@code active}, {@code ended} or {@code released}
  * @param health {@code ok}, {@code unprotected} or {@code impaired}
  * @param netMicros all charges less all credits, those of released reservations included
@@ -37,6 +39,7 @@ public record Feed(
         @Nullable Long maxPriceMicros,
         @Nullable Integer reroutePercent,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> labels,
+        @Nullable Map<String, String> retainedLabels,
         String state,
         String health,
         long netMicros,
@@ -44,6 +47,16 @@ public record Feed(
         Instant createdAt,
         List<String> leftBehind,
         List<Reservation> reservations) {
+
+    /** Returns {@code labels} and {@code retainedLabels}, which together determine the feed's schedule and row. */
+    public Map<String, String> mergeLabels() {
+        if (retainedLabels == null) {
+            return labels;
+        }
+        Map<String, String> merged = new HashMap<>(retainedLabels);
+        merged.putAll(labels);
+        return merged;
+    }
 
     @JsonIgnore
     public boolean isReleased() {

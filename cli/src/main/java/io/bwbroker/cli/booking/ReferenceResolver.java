@@ -84,7 +84,7 @@ record ReferenceResolver(FederationClient federation, String customer) {
         List<Feed> feeds = origins.stream()
                 .flatMap(origin -> RowFeeds.fetchFeeds(federation.getClient(origin), rowId).reversed().stream())
                 .sorted(Comparator.comparingInt(
-                        feed -> -RowLabel.getLineage(feed.labels()).generation()))
+                        feed -> -RowLabel.getLineage(feed.mergeLabels()).generation()))
                 .toList();
         List<Feed> unreleased =
                 feeds.stream().filter(feed -> !feed.isReleased()).toList();
@@ -107,7 +107,7 @@ record ReferenceResolver(FederationClient federation, String customer) {
                         .noneMatch(RowFeeds::isAdoptedAndReleased))
                 .map(origin -> RowFeeds.fetchFeeds(origin, id).reversed().stream()
                         .findFirst()
-                        .map(Feed::labels)
+                        .map(Feed::mergeLabels)
                         .or(() -> Lookups.findReservation(origin, id).map(Reservation::labels))
                         .map(labels -> labels.get(Labels.SCHEDULE)))
                 .distinct()

@@ -135,7 +135,7 @@ public final class ReleaseCommand extends CustomerCommand {
         Reference row =
                 createResolver(federation).resolveReference(argument.substring(0, argument.length() - suffix.length()));
         return federation.getClient(row.origin()).getFeed(row.requestId()).stream()
-                .anyMatch(feed -> RowLabel.parseLabel(feed.labels()).stream()
+                .anyMatch(feed -> RowLabel.parseLabel(feed.mergeLabels()).stream()
                         .anyMatch(label -> Lookups.listBookedParts(feed, false).stream()
                                 .anyMatch(part -> part.start().isBefore(label.end())
                                         && part.end().isAfter(label.end()))));

@@ -81,7 +81,7 @@ public final class ReservationPrinter {
                         + (feed.backup() ? ", with a backup" : ""));
         printField("time", formatTime(feed.start()) + " to " + formatTime(feed.end()));
         printField("labels", Strings.emptyToNull(Labels.formatLabels(feed.labels())));
-        printField("schedule", feed.labels().get(Labels.SCHEDULE));
+        printField("schedule", feed.mergeLabels().get(Labels.SCHEDULE));
         printField("max price", formatMoney(feed.maxPriceMicros()));
         printField("reroute", feed.reroutePercent() == null ? null : "at up to " + feed.reroutePercent() + "% more");
         printField("net cost", formatMoney(feed.netMicros()));

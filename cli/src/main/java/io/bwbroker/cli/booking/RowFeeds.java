@@ -51,22 +51,22 @@ public final class RowFeeds {
 
     /** Returns the earlier feeds of the row of {@code feed} whose extra time it has taken over. */
     static List<Feed> fetchPredecessors(FederationClient federation, Feed feed) {
-        RowLabel.Lineage lineage = RowLabel.getLineage(feed.labels());
+        RowLabel.Lineage lineage = RowLabel.getLineage(feed.mergeLabels());
         if (lineage.firstGeneration() >= lineage.generation()) {
             return List.of();
         }
         Range<Integer> generations = Range.closedOpen(lineage.firstGeneration(), lineage.generation());
-        String rowId = RowLabel.hasRowId(feed.labels(), feed.feedId())
+        String rowId = RowLabel.hasRowId(feed.mergeLabels(), feed.feedId())
                 ? feed.feedId()
                 : RETRY_SUFFIX.matcher(feed.feedId()).replaceFirst("");
         return federation.callAllOrigins(origin -> fetchFeeds(origin, rowId)).values().stream()
                 .flatMap(List::stream)
                 .filter(earlier -> generations.contains(
-                                RowLabel.getLineage(earlier.labels()).generation())
+                                RowLabel.getLineage(earlier.mergeLabels()).generation())
                         && (isAdoptedAndReleased(earlier)
                                 || Objects.equals(
-                                        earlier.labels().get(Labels.SCHEDULE),
-                                        feed.labels().get(Labels.SCHEDULE))))
+                                        earlier.mergeLabels().get(Labels.SCHEDULE),
+                                        feed.mergeLabels().get(Labels.SCHEDULE))))
                 .toList();
     }
 
@@ -74,7 +74,7 @@ public final class RowFeeds {
     static boolean isAdoptedAndReleased(Feed feed) {
         return feed.isReleased()
                 && feed.changedBy().startsWith(GROUP_ID_PREFIX)
-                && !feed.labels().containsKey(Labels.SCHEDULE);
+                && !feed.mergeLabels().containsKey(Labels.SCHEDULE);
     }
 
     /** Returns whether the request {@code id}, whatever its outcome, was sent to book the row {@code rowId} again. */
@@ -107,7 +107,7 @@ public final class RowFeeds {
 
     /** The ID of {@code feed} is {@code rowId} or one of its retry IDs. */
     public static boolean belongsToRow(BrokerClient origin, Feed feed, String rowId) {
-        return belongsToRow(origin, feed.feedId(), feed.labels(), feed.createdAt(), rowId);
+        return belongsToRow(origin, feed.feedId(), feed.mergeLabels(), feed.createdAt(), rowId);
     }
 
     private static boolean belongsToRow(

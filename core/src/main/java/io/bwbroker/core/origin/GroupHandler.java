@@ -253,9 +253,10 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
 
     private GroupStatus createStatus(Group group) {
         List<Reservation> members = listMembers(group);
+        AnswerFeeds feeds = new AnswerFeeds(coordinator.getFeeds());
         GroupStatus.Builder status = GroupStatus.newBuilder()
                 .setGroupId(group.getGroupId())
-                .addAllReservations(Lists.transform(members, coordinator.getFeeds()::addLists));
+                .addAllReservations(Lists.transform(members, feeds::addLists));
         if (members.stream().allMatch(Reservations::wasConfirmed)) {
             List<Reservation> released = coordinator.getFeeds().listReleased(group);
             status.setCostMicros(members.stream().mapToLong(this::getCostMicros).sum()
@@ -269,11 +270,11 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
                                     .stream(),
                             Stream.concat(members.stream().filter(Reservation::hasIntent), released.stream()))
                     .forEach(member -> membersByFeedId.putIfAbsent(Reservations.getFeedId(member), member));
-            membersByFeedId
-                    .values()
-                    .forEach(member -> status.addFeeds(
-                            coordinator.getFeeds().getFeed(member).toStatus()));
+            membersByFeedId.values().stream()
+                    .flatMap(member -> Stream.ofNullable(feeds.findFeed(member)))
+                    .forEach(feed -> status.addFeeds(feed.toStatus()));
         }
+        status.addAllFeeds(feeds.listOmitted());
         return status.build();
     }
 

@@ -89,7 +89,7 @@ final class GroupSize {
     }
 
     /** Includes the backups that each part of the primary lists, because the answer to the group has all of its feeds. */
-    private static long estimateAnswerBytes(FeedState feed) {
+    static long estimateAnswerBytes(FeedState feed) {
         Map<Boolean, List<Reservation>> bookedByPrimary =
                 feed.listBooked().stream().collect(Collectors.partitioningBy(Reservations::isPrimary));
         long byteCount = feed.toStatus().getSerializedSize();

@@ -6,6 +6,7 @@ import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.feed.BackupLegs;
 import io.bwbroker.core.model.feed.ExtraTimes;
+import io.bwbroker.core.model.feed.FeedLabels;
 import io.bwbroker.core.model.feed.FeedPlanner;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.NamedPart;
@@ -88,6 +89,15 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
     List<Reservation> assignBackups(List<Reservation> members) {
         Map<String, Reservation> membersById = new LinkedHashMap<>();
         members.forEach(member -> membersById.put(member.getRequestId(), member));
+        for (Reservation member : members) {
+            ReservationRequest request = member.getRequest();
+            boolean namesSibling = membersById.containsKey(request.getDiverseFrom())
+                    && !request.getDiverseFrom().equals(member.getRequestId());
+            if (request.hasReplaces() && request.hasDiverseFrom() && !namesSibling) {
+                // A replacement keeps its feed, but can avoid only a path that is known.
+                getConfirmed("diverse_from", member.getCustomer(), request.getDiverseFrom());
+            }
+        }
         Set<List<String>> joinedLegs = new HashSet<>();
         Map<String, BackupLegs> legsByFeedId = new HashMap<>();
         for (int depth = 0; depth < Diversity.MAX_BACKUP_DEPTH; depth++) {
@@ -111,7 +121,7 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                         // own.
                         assigned.setFeedId(backup.getRequestId()).clearLegId();
                     } else {
-                        inheritLabels(assigned, feed.feed().getLabelsMap());
+                        inheritLabels(assigned, FeedLabels.getLabels(feed.feed()));
                         if (joinedLegs.add(List.of(assigned.getFeedId(), legId))) {
                             assigned.setLegId(legId);
                             if (feed.getIntent().containsBackups(legId) && backup.getStartS() > feeds.getNowS()) {
@@ -385,7 +395,7 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         inheritLabels(
                 reservation,
                 Requests.getEffective(Reservations.isBooked(base) ? base : last).getLabelsMap());
-        if (!reservation.getMayShareLinks() && Requests.getEffective(last).hasPath()) {
+        if (!reservation.getMayShareLinks() && Reservations.isOnFixedPath(last)) {
             reservation.setEffectiveRequest(Requests.getEffective(reservation.build()).toBuilder()
                     .setPath(Path.newBuilder().addAllLinks(last.getPathList())));
         }
@@ -422,8 +432,8 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                 .setDestination(request.hasDestination() ? request.getDestination() : old.getDestination())
                 .setMbps(request.hasMbps() ? request.getMbps() : old.getMbps());
         ReservationRequest terms = Requests.getEffective(old);
-        ReservationRequest effective =
-                Requests.inheritConstraints(request, terms, hasPathTo(terms, reservation.getDestination()));
+        ReservationRequest effective = Requests.inheritConstraints(
+                request, terms, Reservations.isOnFixedPath(old) && hasPathTo(terms, reservation.getDestination()));
         reservation
                 .setEffectiveRequest(effective)
                 .addAllPath(effective.getPath().getLinksList());

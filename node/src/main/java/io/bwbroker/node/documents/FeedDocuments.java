@@ -1,7 +1,9 @@
 package io.bwbroker.node.documents;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.bwbroker.core.model.feed.FeedLabels;
 import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.node.json.Json;
 import io.bwbroker.proto.Feed;
@@ -35,7 +37,7 @@ public final class FeedDocuments {
                     new TreeMap<>(intent.getBackupsMap()).firstEntry().getValue());
         }
         Reservation primary = state.findLast("");
-        if (primary != null && Requests.getEffective(primary).hasPath()) {
+        if (primary != null && Reservations.isOnFixedPath(primary)) {
             Json.writeStrings(
                     json, "path", Requests.getEffective(primary).getPath().getLinksList());
         }
@@ -45,7 +47,10 @@ public final class FeedDocuments {
         if (feed.hasReroutePercent()) {
             json.writeNumberField("reroute_percent", feed.getReroutePercent());
         }
-        ReservationDocuments.writeLabels(json, feed.getLabelsMap());
+        ReservationDocuments.writeLabels(json, "labels", FeedLabels.getLabels(feed));
+        if (!FeedLabels.getRetainedLabels(feed).isEmpty()) {
+            ReservationDocuments.writeLabels(json, "retained_labels", FeedLabels.getRetainedLabels(feed));
+        }
         json.writeStringField("state", state.getState(nowS));
         json.writeStringField("health", state.getHealth(nowS).name().toLowerCase(Locale.ROOT));
         json.writeNumberField("net_micros", state.getNetMicros());

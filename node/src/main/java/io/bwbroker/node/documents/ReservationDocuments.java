@@ -10,6 +10,7 @@ import io.bwbroker.node.json.Json;
 import io.bwbroker.node.json.Timestamps;
 import io.bwbroker.proto.Alternatives;
 import io.bwbroker.proto.Extension;
+import io.bwbroker.proto.FeedStatus;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.RefundTier;
@@ -96,7 +97,7 @@ public final class ReservationDocuments {
         json.writeStringField("feed_id", Reservations.getFeedId(reservation));
         writeRole(json, reservation);
         if (request.getLabelsCount() > 0) {
-            writeLabels(json, request.getLabelsMap());
+            writeLabels(json, "labels", request.getLabelsMap());
         }
         if (reservation.getLeftBehindCount() > 0) {
             Json.writeStrings(json, "left_behind", reservation.getLeftBehindList());
@@ -126,8 +127,8 @@ public final class ReservationDocuments {
         json.writeStringField("role", Reservations.isPrimary(reservation) ? "primary" : "backup");
     }
 
-    static void writeLabels(JsonGenerator json, Map<String, String> labels) throws IOException {
-        json.writeObjectFieldStart("labels");
+    static void writeLabels(JsonGenerator json, String field, Map<String, String> labels) throws IOException {
+        json.writeObjectFieldStart(field);
         for (Map.Entry<String, String> label : new TreeMap<>(labels).entrySet()) {
             json.writeStringField(label.getKey(), label.getValue());
         }
@@ -172,11 +173,23 @@ public final class ReservationDocuments {
                 "reservations",
                 group.getReservationsList(),
                 (_, member) -> writeReservation(json, origin, member, nowS));
-        if (group.getFeedsCount() > 0) {
+        List<FeedStatus> feeds = group.getFeedsList().stream()
+                .filter(feed -> feed.getFeed().hasIntent())
+                .toList();
+        if (feeds.size() < group.getFeedsCount()) {
+            Json.writeStrings(
+                    json,
+                    "omitted_feed_ids",
+                    group.getFeedsList().stream()
+                            .filter(feed -> !feed.getFeed().hasIntent())
+                            .map(feed -> feed.getFeed().getFeedId())
+                            .toList());
+        }
+        if (!feeds.isEmpty()) {
             Json.writeObjects(
                     json,
                     "feeds",
-                    group.getFeedsList(),
+                    feeds,
                     (_, feed) -> FeedDocuments.writeFeed(json, origin, new FeedState(feed), nowS));
         }
     }

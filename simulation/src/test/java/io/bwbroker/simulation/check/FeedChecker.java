@@ -113,6 +113,10 @@ final class FeedChecker {
                     : feedStartS;
         }
         if (!named.getExtraTimes().getMerged() && findOwnExtraTime(named).isPresent()) {
+            if (!Reservations.isUnreleased(old)) {
+                // No extra time is left to count from, and the request is refused.
+                return;
+            }
             startS = findOwnExtraTime(old).map(time -> time.getStartS() + intent.getShiftS()).stream()
                     .reduce(startS, Math::max);
             if (startS > old.getStartS()

@@ -137,6 +137,20 @@ class NamedPartTest {
         feeds.assertWhole();
     }
 
+    @ParameterizedTest
+    @CsvSource({"900", "1800", "2700"})
+    void releaseOfExtraTimeKeepsAMatchThatAReplacementHasMovedOverIt(long delayS) {
+        feeds.reserve("feed", createRequest());
+        feeds.extend("extra", "feed");
+        feeds.reserve("later", createReplacement("feed").setStartS(START_S + delayS));
+        feeds.revise(FeedRevision.newBuilder().setMbps(2_000));
+
+        feeds.awaitReply(feeds.scenario.release("extra")).getValue();
+
+        assertThat(feeds.getFeed().getIntent().getEndS()).isEqualTo(START_S + delayS + 3_600);
+        feeds.assertWhole();
+    }
+
     @Test
     void extensionTakesTheFeedIdAfterADelayHasReleasedTheFirstReservation() {
         reserveDelayedMatch(false, 3_600);

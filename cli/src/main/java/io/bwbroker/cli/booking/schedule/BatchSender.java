@@ -269,6 +269,10 @@ final class BatchSender {
             String feedId = step.feed().feedId();
             ScheduleRow row = step.row();
             Feed feed = feedsById.get(feedId);
+            if (feed == null && group.outcome() == Reservation.Outcome.CONFIRMED) {
+                // An answer omits the feeds that would make it too large.
+                feed = origin.getFeed(feedId).orElseThrow();
+            }
             if (feed != null) {
                 results.addAll(BookingResult.listResults(row, feed));
             } else if (group.refusedFeedId() == null || feedId.equals(group.refusedFeedId())) {

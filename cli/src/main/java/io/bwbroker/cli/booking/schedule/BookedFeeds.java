@@ -66,8 +66,8 @@ record BookedFeeds(OriginResults<Map<String, List<Feed>>> results, Map<BrokerCli
                 .values()
                 .stream()
                 .flatMap(List::stream)
-                .filter(feed ->
-                        Lookups.isReleasable(feed) && name.equals(feed.labels().get(Labels.SCHEDULE)))
+                .filter(feed -> Lookups.isReleasable(feed)
+                        && name.equals(feed.mergeLabels().get(Labels.SCHEDULE)))
                 .filter(feed -> !listedKeys.contains(createKey(feed)))
                 .toList();
     }

@@ -98,7 +98,7 @@ final class RowComparison {
                         .thenComparing(
                                 feed -> !feed.isReleased() && feed.origin().equals(origin) != options.sync())
                         .thenComparingInt(
-                                feed -> -RowLabel.getLineage(feed.labels()).generation())
+                                feed -> -RowLabel.getLineage(feed.mergeLabels()).generation())
                         .thenComparing(Feed::createdAt, Comparator.reverseOrder()))
                 .toList();
         List<Feed> ownFeeds =
@@ -110,7 +110,7 @@ final class RowComparison {
         for (Feed feed : feeds) {
             boolean mayHaveMoved = ownFeeds.isEmpty()
                     && !feed.isReleased()
-                    && (!options.sync() || feed.labels().containsKey(Labels.SCHEDULE));
+                    && (!options.sync() || feed.mergeLabels().containsKey(Labels.SCHEDULE));
             if (feed.origin().equals(origin) || ownFeeds.contains(feed) || mayHaveMoved) {
                 candidates.add(feed);
             } else if (Lookups.isUnfinished(feed)) {
@@ -122,7 +122,7 @@ final class RowComparison {
     }
 
     private boolean isOwnFeed(ScheduleRow row, Feed feed) {
-        return feed.labels().containsKey(Labels.SCHEDULE)
+        return feed.mergeLabels().containsKey(Labels.SCHEDULE)
                 ? findOwner(feed).equals(schedule.name())
                 : schedule.earlierResults().isConfirmedAt(row.requestId(), feed.origin());
     }
@@ -161,7 +161,7 @@ final class RowComparison {
 
     /** The sync of afa51d9 released like any other client, so only its results show that the row was deleted. */
     private boolean wasDeletedByLegacySync(ScheduleRow row, Feed feed) {
-        return !feed.labels().containsKey(RowLabel.NAME)
+        return !feed.mergeLabels().containsKey(RowLabel.NAME)
                 && schedule.earlierResults().lacksRow(row.requestId());
     }
 
@@ -227,7 +227,7 @@ final class RowComparison {
         if (!backupTarget.hasSameService(target)) {
             noteKeptValues("the backup of " + feed.feedId(), target, backupTarget);
         }
-        if (!feed.labels().containsKey(Labels.SCHEDULE)) {
+        if (!feed.mergeLabels().containsKey(Labels.SCHEDULE)) {
             noteListener.accept(
                     "some rows were booked without a schedule. Deleted rows of that kind stay booked unless the results file of their run lists them");
         }
@@ -254,7 +254,7 @@ final class RowComparison {
             return keepSeparateBackup(row, target.withEndAndBackup(target.end(), false), feed, backupFeed);
         }
         boolean unchanged = !applied.isEdited(row)
-                && LegacyRows.readAppliedRow(feed.labels(), row).isPresent()
+                && LegacyRows.readAppliedRow(feed.mergeLabels(), row).isPresent()
                 && target.hasSameValues(current)
                 && backupTarget.hasSameService(target.withBackupValues(feed));
         return unchanged && !repairs
@@ -324,7 +324,7 @@ final class RowComparison {
     }
 
     private AppliedRow findAppliedRow(ScheduleRow row, Feed feed) {
-        return LegacyRows.readAppliedRow(feed.labels(), row)
+        return LegacyRows.readAppliedRow(feed.mergeLabels(), row)
                 .orElseGet(() -> LegacyRows.reconstructAppliedRow(
                         federation.getClient(feed.origin()), feed, row, schedule.earlierResults()));
     }
@@ -333,12 +333,12 @@ final class RowComparison {
     private Decision planAddition(
             ScheduleRow row, ScheduleRow target, @Nullable Feed predecessor, String owner, List<Feed> releases) {
         int generation = booked.streamFeeds(row.requestId())
-                .mapToInt(feed -> RowLabel.getLineage(feed.labels()).generation() + 1)
+                .mapToInt(feed -> RowLabel.getLineage(feed.mergeLabels()).generation() + 1)
                 .max()
                 .orElse(0);
         Lineage first = predecessor == null
                 ? new Lineage(generation, generation, schedule.fileHash())
-                : RowLabel.getLineage(predecessor.labels());
+                : RowLabel.getLineage(predecessor.mergeLabels());
         Instant now = options.now().truncatedTo(ChronoUnit.SECONDS);
         Instant earliestStart = generation == 0 ? now.minus(ScheduleValidator.MAX_START_AGE) : now;
         boolean running = options.sync()
@@ -359,7 +359,7 @@ final class RowComparison {
     private Decision planRevision(
             ScheduleRow row, ScheduleRow target, Feed feed, boolean repairs, List<Feed> releases) {
         ScheduleRow labelled =
-                addLabels(target, findOwner(feed), AppliedRow.of(row, RowLabel.getLineage(feed.labels()), true));
+                addLabels(target, findOwner(feed), AppliedRow.of(row, RowLabel.getLineage(feed.mergeLabels()), true));
         return new Decision(
                 row, new Step(row, labelled, createBackupTarget(labelled, feed), feed, repairs), List.of(), releases);
     }
@@ -391,7 +391,7 @@ final class RowComparison {
     }
 
     private String findOwner(Feed feed) {
-        return feed.labels().getOrDefault(Labels.SCHEDULE, schedule.name());
+        return feed.mergeLabels().getOrDefault(Labels.SCHEDULE, schedule.name());
     }
 
     private static List<BookingResult> listResults(ScheduleRow row, Feed feed, Feed backupFeed) {

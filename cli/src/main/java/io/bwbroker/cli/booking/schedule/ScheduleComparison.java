@@ -78,7 +78,7 @@ final class ScheduleComparison {
         Map<BatchKey, List<Feed>> releasesByKey = new HashMap<>();
         for (Feed feed : schedule.deletedFeeds()) {
             // A deleted row of a group is released only with the group's other changes, preferably by the same origin.
-            keysByGroup.getOrDefault(options.findGroup(feed.labels()), List.of()).stream()
+            keysByGroup.getOrDefault(options.findGroup(feed.mergeLabels()), List.of()).stream()
                     .max(Comparator.comparing((BatchKey key) -> decisionsByKey.getOrDefault(key, List.of()).stream()
                                     .anyMatch(decision -> decision.step() != null))
                             .thenComparing(key -> key.origin().equals(feed.origin())))
@@ -93,7 +93,7 @@ final class ScheduleComparison {
                 batches.addAll(createBatches(key, decisions, releasesByKey.getOrDefault(key, List.of()), results)));
         long listedCount = booked.streamAll()
                 .filter(feed -> Lookups.isUnfinished(feed)
-                        && schedule.name().equals(feed.labels().getOrDefault(Labels.SCHEDULE, schedule.name())))
+                        && schedule.name().equals(feed.mergeLabels().getOrDefault(Labels.SCHEDULE, schedule.name())))
                 .count();
         return new BookingPlan(
                 batches,

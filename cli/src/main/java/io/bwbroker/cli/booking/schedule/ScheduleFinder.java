@@ -72,9 +72,9 @@ final class ScheduleFinder {
                     .forEach(feed ->
                             (explicitName != null || wasInFile(feed, name) ? deletedFeeds : keptFeeds).add(feed));
         }
-        if (sync && booked.streamAll().anyMatch(feed -> !feed.labels().containsKey(Labels.SCHEDULE))) {
+        if (sync && booked.streamAll().anyMatch(feed -> !feed.mergeLabels().containsKey(Labels.SCHEDULE))) {
             earlierResults.fetchDeletedFeeds().stream()
-                    .filter(feed -> !feed.labels().containsKey(Labels.SCHEDULE))
+                    .filter(feed -> !feed.mergeLabels().containsKey(Labels.SCHEDULE))
                     .forEach(deletedFeeds::add);
         }
         return new Schedule(name, fileHash, deletedFeeds, keptFeeds, earlierResults);
@@ -86,7 +86,7 @@ final class ScheduleFinder {
      */
     private String findName(boolean sync) {
         List<String> names =
-                listNames(rowIds.stream().flatMap(booked::streamPresentFeeds).map(Feed::labels));
+                listNames(rowIds.stream().flatMap(booked::streamPresentFeeds).map(Feed::mergeLabels));
         List<String> sameStemNames = (sync && names.isEmpty() ? fetchNamesOfRefusedRows() : names)
                 .stream().filter(this::hasOwnPrefix).toList();
         if (sameStemNames.size() == 1) {
@@ -106,7 +106,7 @@ final class ScheduleFinder {
 
     /** Returns whether the file has had the row of {@code feed}, which is of the schedule {@code name}. */
     private boolean wasInFile(Feed feed, String name) {
-        String addedBy = RowLabel.getLineage(feed.labels()).fileHash();
+        String addedBy = RowLabel.getLineage(feed.mergeLabels()).fileHash();
         return (addedBy.isEmpty() ? hasOwnPrefix(name) : addedBy.equals(fileHash))
                 || (name.startsWith(addedBy.isEmpty() ? legacyPrefix : prefix)
                         && formerFeedKeys.get().contains(BookedFeeds.createKey(feed)));

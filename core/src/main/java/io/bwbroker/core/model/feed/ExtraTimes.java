@@ -5,7 +5,10 @@ import io.bwbroker.proto.ExtraTime;
 import io.bwbroker.proto.ExtraTimeList;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.Reservation;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +70,29 @@ public final class ExtraTimes {
                 member.getExtraTimesBuilder().addEntries(entry.toBuilder().setChainHash(getChainHash(ending, entry)));
             }
         }
+    }
+
+    /** Returns {@code booked}, which is by leg and start, without the extra time that the customer's replacement of an earlier part has covered or left behind. */
+    static List<Reservation> clipSupersededTime(List<Reservation> booked, FeedIntent intent) {
+        Map<String, Long> coveredEndsS = new HashMap<>();
+        List<Reservation> clipped = new ArrayList<>();
+        for (Reservation reservation : booked) {
+            long coveredEndS = coveredEndsS.getOrDefault(reservation.getLegId(), intent.getStartS());
+            coveredEndsS.put(reservation.getLegId(), Math.max(coveredEndS, reservation.getEndS()));
+            clipped.add(
+                    coveredEndS > reservation.getStartS() && isKnown(reservation)
+                            ? clipStarts(reservation, coveredEndS - intent.getShiftS())
+                            : reservation);
+        }
+        return clipped;
+    }
+
+    private static Reservation clipStarts(Reservation holder, long minStartS) {
+        ExtraTimeList.Builder list = holder.getExtraTimes().toBuilder().clearEntries();
+        listEntries(holder).stream()
+                .filter(entry -> entry.getEndS() > minStartS)
+                .forEach(entry -> list.addEntries(entry.toBuilder().setStartS(Math.max(minStartS, entry.getStartS()))));
+        return holder.toBuilder().setExtraTimes(list).build();
     }
 
     /** Returns {@code member} without the extra time of the request ID of {@code named}. */

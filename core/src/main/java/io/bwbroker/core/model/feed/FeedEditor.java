@@ -1,7 +1,6 @@
 package io.bwbroker.core.model.feed;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.proto.Disruption;
@@ -21,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -140,9 +138,12 @@ public final class FeedEditor {
         return this;
     }
 
-    /** Records that an {@code IMPAIRED} event reports {@code outage}. */
+    /** Records that an {@code IMPAIRED} event reports {@code outage}. The next refused reroute of each updated reservation is stored again. */
     public FeedEditor addOutage(Disruption outage) {
-        feed.setReportedOutage(outage).clearRefusedReroutes();
+        feed.setReportedOutage(outage);
+        initialState.reservations().stream()
+                .filter(before -> !before.equals(reservationsById.get(before.getRequestId())))
+                .forEach(impaired -> feed.removeRefusedReroutes(impaired.getRequestId()));
         return this;
     }
 
@@ -225,7 +226,7 @@ public final class FeedEditor {
             feed.setChangedBy(Revisions.getRevisionId(revision, groupId));
         }
         if (revision.hasLabels()) {
-            replaceLabels(revision.getLabels().getValuesMap());
+            FeedLabels.replaceLabels(feed, revision.getLabels().getValuesMap());
         }
         if (revision.hasMaxPriceMicros()) {
             feed.setMaxPriceMicros(revision.getMaxPriceMicros());
@@ -375,23 +376,12 @@ public final class FeedEditor {
             intent.getPrimaryBuilder().setMbps(replacement.getMbps());
         }
         if (request.getLabelsCount() > 0) {
-            replaceLabels(request.getLabelsMap());
+            FeedLabels.replaceLabels(feed, request.getLabelsMap());
         }
         if (request.hasMaxPriceMicros()) {
             feed.setMaxPriceMicros(request.getMaxPriceMicros());
         }
         fitInterval(replacement);
-    }
-
-    /** A client that knows nothing of schedules must not remove the feed from its own, so the reserved labels stay unless {@code labels} has one. */
-    private void replaceLabels(Map<String, String> labels) {
-        Map<String, String> kept =
-                selectReserved(labels).isEmpty() ? new TreeMap<>(selectReserved(feed.getLabelsMap())) : Map.of();
-        feed.clearLabelledRequestId().clearLabels().putAllLabels(labels).putAllLabels(kept);
-    }
-
-    private static Map<String, String> selectReserved(Map<String, String> labels) {
-        return Maps.filterKeys(labels, name -> name.startsWith(RESERVED_LABEL_PREFIX));
     }
 
     /** Returns the gapless run of time that {@code member} forms with {@code leg}, which is ordered by start. */

@@ -67,7 +67,8 @@ public final class FeedPlanner {
         Set<String> usedIds = new HashSet<>();
         TreeSet<String> legIds = new TreeSet<>(intent.getBackupsMap().keySet());
         legIds.add("");
-        ListMultimap<String, Reservation> bookedByLegId = Multimaps.index(state.listBooked(), Reservation::getLegId);
+        List<Reservation> booked = ExtraTimes.clipSupersededTime(state.listBooked(), state.getIntent());
+        ListMultimap<String, Reservation> bookedByLegId = Multimaps.index(booked, Reservation::getLegId);
         for (String legId : legIds) {
             for (Part part : divideLeg(intent, bookedByLegId.get(legId), revision)) {
                 if (part.old != null) {
@@ -78,8 +79,8 @@ public final class FeedPlanner {
                 }
             }
         }
-        List<Reservation> releases = state.listLive(nowS).stream()
-                .filter(live -> !usedIds.contains(live.getRequestId()))
+        List<Reservation> releases = booked.stream()
+                .filter(old -> old.getEndS() > nowS && !usedIds.contains(old.getRequestId()))
                 .toList();
         return new Plan(intent, adoptExtraTimes(members, releases, intent), releases);
     }
@@ -344,9 +345,9 @@ public final class FeedPlanner {
         reservation.setRequest(request);
         Reservation template = part.old != null ? part.old : state.findLast(legId);
         if (template == null) {
-            request.putAllLabels(feed.getLabelsMap());
+            request.putAllLabels(FeedLabels.getLabels(feed));
         } else {
-            boolean keepsPath = !Reservations.isDisrupted(template);
+            boolean keepsPath = !Reservations.isDisrupted(template) && Reservations.isOnFixedPath(template);
             request =
                     Requests.inheritConstraints(request.build(), Requests.getEffective(template), keepsPath)
                             .toBuilder();

@@ -2,6 +2,7 @@ package io.bwbroker.core.model.feed;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.model.store.StoreKeys;
@@ -10,6 +11,7 @@ import io.bwbroker.proto.FeedLeg;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationOrBuilder;
+import io.bwbroker.proto.ReservationRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +104,12 @@ public final class Reservations {
     public static boolean hasSites(Reservation reservation, FeedLeg leg) {
         return reservation.getSource().equals(leg.getSource())
                 && reservation.getDestination().equals(leg.getDestination());
+    }
+
+    /** An extension inherits a fixed path, but leaves it if that is out. */
+    public static boolean isOnFixedPath(Reservation confirmed) {
+        ReservationRequest request = Requests.getEffective(confirmed);
+        return request.hasPath() && request.getPath().getLinksList().equals(confirmed.getPathList());
     }
 
     public static Route getRoute(Reservation reservation) {

@@ -237,6 +237,8 @@ class SyncIT extends SyncFixture {
         runSync(0, "", createRow("labelled"), createRow("unlabelled"));
         runCommand(0, "reserve labelled-uhd --replaces labelled --gbps 8 --label po:4711");
         getWest().reviseFeed("unlabelled", "labels", FeedRevision.EMPTY.withLabels(Map.of()));
+        assertThat(getFeed("labelled").labels()).containsOnlyKeys("po");
+        assertThat(getFeed("unlabelled").labels()).isEmpty();
 
         runSync(0, "", createRow("labelled").replace("m1", "m2"));
 

@@ -1,6 +1,7 @@
 package io.bwbroker.node.http.listing;
 
 import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.model.feed.FeedLabels;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.node.documents.ReservationDocuments;
@@ -62,7 +63,7 @@ public record ReservationQuery(
         return matchesValue(state, feed.getState(nowS))
                 && matchesValue(source, intent.getPrimary().getSource())
                 && matchesValue(destination, intent.getPrimary().getDestination())
-                && matchesValue(labelValue, feed.feed().getLabelsOrDefault(labelName, ""))
+                && matchesValue(labelValue, FeedLabels.getValue(feed.feed(), labelName))
                 && intent.getEndS() > fromS
                 && intent.getStartS() < toS;
     }
