@@ -17,6 +17,9 @@ neighbour, and `PendingCalls` delays the answer until one has acknowledged. The 
 | Log the acknowledgements | Not needed: each session asks the neighbour for its last chunk, which also repairs a restored neighbour. |
 | Adopt the deposited rows as they are | A reservation would exist without its attempt record while that is in conflict. So a commit still comes from the neighbour's record. |
 
+A model tester of this fix found three gaps, each now a case of `DepositTest`: a 410 whose commit no neighbour had, the outage of a link that the backup lacked, and an outage that was declared
+again during the recovery.
+
 **Cost.** Those answers take one more round trip and a replication round of the neighbour. Every neighbour stores every deposit, without a quota.
 A domain whose only connected neighbours never acknowledge answers such calls with 503. One that loses its disks while no neighbour is connected still loses that time.
 

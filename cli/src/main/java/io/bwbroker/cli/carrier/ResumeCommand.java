@@ -68,7 +68,7 @@ final class ResumeCommand implements Callable<Integer> {
             } else if (!before.path("state").asText().equals("serving")) {
                 System.out.println("Commits and releases recovered from neighbours: "
                         + after.path("recovered_count").asLong()
-                        + ". No neighbour knows of reservations between two sites of this domain.");
+                        + ".");
             }
         }
         Terms terms = TermsCommand.readTerms(carrier);
