@@ -1,10 +1,11 @@
 package io.bwbroker.core.origin;
 
+import com.google.common.collect.Iterables;
+import com.google.common.graph.Traverser;
 import com.google.common.math.LongMath;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Requests;
-import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.Offer;
@@ -14,71 +15,224 @@ import io.bwbroker.proto.ReservationRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds cheaper routes for a group whose votes exceed a {@link CostLimit}. It only quotes, so it holds and records nothing. Each
- * member of such a feed looks for a cheaper route, and then for other routes of the legs that this displaces, until the feed is within its
- * limit or no member has one.
+ * member of such a feed has a {@link PartSearch}, and the members that restrict each other's routes also a {@link JointSearch}. They run until
+ * the feed is within its limit or none finds an improvement.
  */
 final class CostSearch {
-    private static final class Part {
-        final Transaction.Member member;
-        final List<Part> diverseParts = new ArrayList<>();
-        /** A quote ignores the siblings' load, so a hold may fail on a route that it proposes. None is proposed twice. */
-        final List<Route> proposedRoutes = new ArrayList<>();
+    private static final int MAX_STEP_COUNT_PER_TURN = 16;
 
-        /** The member with its cheapest known route, and that route's prices. */
-        Reservation best;
+    /** Has at most one quote or pending step at a time. */
+    private abstract class Search {
+        final CostLimit limit;
 
         @Nullable
         PartQuote quote;
 
         /** Why the search ended although a cheaper route may exist. */
         @Nullable
-        Refusal interruption;
+        Interruption interruption;
 
-        Part(Transaction.Member member) {
-            this.member = member;
-            this.best = member.reservation;
+        Search(CostLimit limit) {
+            this.limit = limit;
         }
 
-        void cancelQuote() {
+        abstract void runFirstStep();
+
+        final void restart() {
+            cancel();
+            interruption = null;
+            scheduleStep(this::runFirstStep);
+        }
+
+        final void cancel() {
+            pendingSteps.remove(this);
             if (quote != null) {
                 quote.cancel();
                 quote = null;
             }
         }
+
+        final boolean isRunning() {
+            return quote != null || pendingSteps.containsKey(this);
+        }
+
+        final void scheduleStep(Runnable step) {
+            pendingSteps.put(this, step);
+            scheduleTurn();
+        }
+
+        /** Quotes the next route of {@code routes} that can be an improvement if other parts save {@code savedMicros}. */
+        final void startQuote(
+                CostPart part,
+                RouteSearch routes,
+                long savedMicros,
+                Consumer<Reservation> onPriced,
+                Runnable onExhausted) {
+            quote = new PartQuote(this, part, limitPrice(part, savedMicros), routes, onPriced, onExhausted);
+            coordinator.startNegotiation(quote);
+        }
+
+        final boolean isImprovement(Function<CostPart, Reservation> getPriced) {
+            return computeExcessMicros(limit, getPriced) < computeExcessMicros(limit, CostPart::getBest);
+        }
+
+        final void applyMoves(RouteMoves moves) {
+            deadline.recordProgress();
+            moves.applyToParts();
+        }
     }
 
-    /**
-     * The search for a route of {@code part}, as one step of an improvement that began with a cheaper route of {@code owner}.
-     *
-     * @param moves the routes that the earlier steps have found
-     * @param previous the step that continues once this one has no route left
-     */
-    private record Step(
-            CostLimit limit,
-            Part owner,
-            Part part,
-            Map<Part, Reservation> moves,
-            RouteSearch search,
-            @Nullable Step previous) {}
+    private record Interruption(CostPart part, Refusal refusal) {}
+
+    /** Quotes the cheaper routes of one part. It takes one that displaces no other part, and all of them lower the part's bound. */
+    private final class PartSearch extends Search {
+        private final CostPart part;
+        private final JointSearch jointSearch;
+
+        PartSearch(CostPart part, JointSearch jointSearch) {
+            super(jointSearch.limit);
+            this.part = part;
+            this.jointSearch = jointSearch;
+        }
+
+        @Override
+        void runFirstStep() {
+            RouteSearch routes = createRouteSearch(part, List.of());
+            if (routes != null) {
+                routes.excludeDomainSequence(part.getRoute());
+                quoteNextRoute(routes);
+            }
+        }
+
+        private void quoteNextRoute(RouteSearch routes) {
+            startQuote(part, routes, 0, priced -> onPriced(routes, priced), () -> {});
+        }
+
+        private void onPriced(RouteSearch routes, Reservation priced) {
+            RouteMoves moves = RouteMoves.NONE.withMove(part, priced);
+            if (part.updateLowerBound(priced)) {
+                listJointSearches(limit).forEach(search -> search.outdated = true);
+            }
+            if (isImprovement(moves::getPriced) && moves.findDisplacedPart(part.diverseParts) == null) {
+                applyMoves(moves);
+                jointSearch.outdated = true;
+                restart();
+            } else {
+                quoteNextRoute(routes);
+            }
+        }
+    }
+
+    /** Searches by branch and bound for moves of several parts, whose first moves may cost more than they save. */
+    private final class JointSearch extends Search {
+        /** A connected component of the diversity relation. */
+        final List<CostPart> parts = new ArrayList<>();
+
+        /** Whether a route or a lower bound has changed since the last start. */
+        boolean outdated;
+
+        /** The lower bound of the last visit of each subproblem. */
+        private final Map<RouteMoves.Subproblem, Reservation> visitedBounds = new HashMap<>();
+
+        JointSearch(CostLimit limit) {
+            super(limit);
+        }
+
+        @Override
+        void runFirstStep() {
+            visitedBounds.clear();
+            extendMoves(RouteMoves.NONE, () -> {});
+        }
+
+        /** Runs {@code backtrack} if no extension of {@code moves} is an improvement with which the limit can be met. */
+        private void extendMoves(RouteMoves moves, Runnable backtrack) {
+            Map<CostPart, Reservation> boundsByPart = new HashMap<>();
+            parts.forEach(part -> boundsByPart.put(part, moves.getLowerBound(part)));
+            if (!isImprovement(part -> boundsByPart.getOrDefault(part, part.getBest()))
+                    || computeExcessMicros(limit, moves::getLowerBound) > 0
+                    || !recordVisit(moves, CostPart.sumPrices(boundsByPart.values()))) {
+                scheduleStep(backtrack);
+                return;
+            }
+            CostPart displaced = moves.findDisplacedPart(partsByRequestId.values());
+            CostPart next = displaced != null ? displaced : moves.findImprovablePart(parts);
+            if (next == null) {
+                applyMoves(moves);
+                outdated = true;
+                return;
+            }
+            Runnable onExhausted =
+                    displaced != null ? backtrack : () -> extendMoves(moves.withSkippedPart(next), backtrack);
+            RouteSearch routes = parts.contains(next) ? createRouteSearch(next, moves.listAvoidedRoutes(next)) : null;
+            if (routes == null) {
+                scheduleStep(onExhausted);
+                return;
+            }
+            quoteNextRoute(moves, next, routes, displaced != null, onExhausted);
+        }
+
+        /** Only a {@code displaced} part has a reason to take a route that is not cheaper. */
+        private void quoteNextRoute(
+                RouteMoves moves, CostPart part, RouteSearch routes, boolean displaced, Runnable onExhausted) {
+            long savedMicros = parts.stream()
+                    .filter(other -> displaced && !other.equals(part))
+                    .mapToLong(other -> other.computeMaxSavingMicros(moves.getLowerBound(other)))
+                    .reduce(0, LongMath::saturatedAdd);
+            Runnable backtrack = () -> quoteNextRoute(moves, part, routes, displaced, onExhausted);
+            Consumer<Reservation> onPriced = priced -> {
+                if (displaced || CostPart.isCheaper(priced, part.getBest())) {
+                    extendMoves(moves.withMove(part, priced), backtrack);
+                } else {
+                    backtrack.run();
+                }
+            };
+            startQuote(part, routes, savedMicros, onPriced, onExhausted);
+        }
+
+        /** Returns false if the subproblem of {@code moves} has already failed with prices of at most {@code bound}. */
+        private boolean recordVisit(RouteMoves moves, Reservation bound) {
+            Reservation visited = visitedBounds.get(moves.getSubproblem());
+            if (visited != null && !CostPart.isCheaper(bound, visited)) {
+                return false;
+            }
+            visitedBounds.put(moves.getSubproblem(), bound);
+            deadline.recordProgress();
+            return true;
+        }
+    }
 
     private final class PartQuote extends Negotiation {
-        private final Step step;
+        private final Search owner;
+        private final CostPart part;
+        private final RouteSearch routes;
+        private final Consumer<Reservation> onPriced;
+        private final Runnable onExhausted;
 
-        PartQuote(Step step) {
-            super(
-                    CostSearch.this.coordinator,
-                    limitPrice(step.part, step.moves),
-                    step.search,
-                    CostSearch.this.permit,
-                    CostSearch.this.deadline);
-            this.step = step;
+        PartQuote(
+                Search owner,
+                CostPart part,
+                Reservation limited,
+                RouteSearch routes,
+                Consumer<Reservation> onPriced,
+                Runnable onExhausted) {
+            super(CostSearch.this.coordinator, limited, routes, CostSearch.this.permit, CostSearch.this.deadline);
+            this.owner = owner;
+            this.part = part;
+            this.routes = routes;
+            this.onPriced = onPriced;
+            this.onExhausted = onExhausted;
         }
 
         @Override
@@ -93,35 +247,19 @@ final class CostSearch {
 
         @Override
         void onRouteAvailable(OpenSignal answered, List<Offer> offers) {
-            step.owner.cancelQuote();
-            step.search.excludeDomainSequence(getRoute());
-            Map<Part, Reservation> moves = new LinkedHashMap<>(step.moves);
-            moves.put(step.part, addReplacedCredit(createPricedOutcome(offers).build(), offers));
-            if (computeExcessMicros(step.limit, moves) >= computeExcessMicros(step.limit, Map.of())) {
-                startQuote(step);
-                return;
-            }
-            Part displaced = findDisplacedPart(moves);
-            if (displaced == null) {
-                applyMoves(step.limit, moves);
-            } else {
-                RouteSearch search = listParts(step.limit).contains(displaced)
-                        ? createSearch(displaced, displaced.diverseParts, moves)
-                        : null;
-                startQuote(search == null ? step : new Step(step.limit, step.owner, displaced, moves, search, step));
-            }
+            owner.cancel();
+            routes.excludeDomainSequence(getRoute());
+            Reservation priced = addReplacedCredit(createPricedOutcome(offers).build(), offers);
+            owner.scheduleStep(() -> onPriced.accept(priced));
         }
 
         @Override
         void finishRefused(Reservation refused, boolean byOrigin) {
-            Refusal.Reason reason = refused.getRefusal().getReason();
-            step.owner.quote = null;
-            if (reason == Refusal.Reason.TIMEOUT || reason == Refusal.Reason.UNREACHABLE) {
-                step.owner.interruption = refused.getRefusal();
-            } else if (step.previous != null) {
-                startQuote(step.previous);
-            }
-            checkOutcome(step.limit);
+            owner.quote = null;
+            owner.scheduleStep(
+                    RerouteFailures.isTransient(refused.getRefusal())
+                            ? () -> owner.interruption = new Interruption(part, refused.getRefusal())
+                            : onExhausted);
         }
     }
 
@@ -132,9 +270,11 @@ final class CostSearch {
     private final RequestQueue.Permit permit;
     private final Deadline deadline;
     private final Runnable holdAction;
-    private final Map<String, Part> partsByRequestId = new LinkedHashMap<>();
+    private final Map<String, CostPart> partsByRequestId = new LinkedHashMap<>();
     private final Map<String, Route> plannedRoutesByRequestId = new HashMap<>();
-    private final List<CostLimit> exceededLimits = new ArrayList<>();
+    private final Map<CostLimit, List<Search>> searchesByExceededLimit = new LinkedHashMap<>();
+    private final SequencedMap<Search, Runnable> pendingSteps = new LinkedHashMap<>();
+    private boolean turnScheduled;
 
     /** {@code holdAction} holds the members again, once {@link #findPlannedRoute} has routes within every limit. */
     CostSearch(
@@ -166,18 +306,19 @@ final class CostSearch {
         }
         for (Transaction.Member member : members) {
             Transaction.Vote vote = Objects.requireNonNull(member.vote);
-            partsByRequestId.computeIfAbsent(member.reservation.getRequestId(), _ -> new Part(member)).best =
-                    addReplacedCredit(vote.accepted().build(), vote.offers());
+            partsByRequestId
+                    .computeIfAbsent(
+                            member.reservation.getRequestId(), _ -> new CostPart(member, partsByRequestId.size()))
+                    .resetToVote(addReplacedCredit(vote.accepted().build(), vote.offers()));
         }
         limits.stream()
-                .filter(limit -> computeExcessMicros(limit, Map.of()) > 0)
-                .forEach(exceededLimits::add);
-        return exceededLimits.isEmpty();
+                .filter(limit -> computeExcessMicros(limit, CostPart::getBest) > 0)
+                .forEach(limit -> searchesByExceededLimit.put(limit, new ArrayList<>()));
+        return searchesByExceededLimit.isEmpty();
     }
 
     /** Follows a failed {@link #checkVotes}, once the holds are aborted. It ends with {@code holdAction} or a refusal. */
     void start() {
-        partsByRequestId.values().forEach(part -> part.diverseParts.clear());
         partsByRequestId.forEach((requestId, part) -> {
             Route planned = findPlannedRoute(requestId);
             if (planned != null) {
@@ -188,17 +329,15 @@ final class CostSearch {
                 getPart(primary.getRequestId()).diverseParts.add(part);
             }
         });
-        for (CostLimit limit : List.copyOf(exceededLimits)) {
-            if (exceededLimits.contains(limit)) {
-                listParts(limit).forEach(part -> startSearch(part, limit));
-                checkOutcome(limit);
-            }
-        }
+        searchesByExceededLimit.forEach((limit, searches) -> {
+            searches.addAll(createSearches(limit));
+            searches.stream().filter(PartSearch.class::isInstance).forEach(Search::restart);
+        });
     }
 
     void cancel() {
-        exceededLimits.clear();
-        partsByRequestId.values().forEach(Part::cancelQuote);
+        searchesByExceededLimit.values().forEach(searches -> searches.forEach(Search::cancel));
+        searchesByExceededLimit.clear();
     }
 
     @Nullable
@@ -206,23 +345,49 @@ final class CostSearch {
         return plannedRoutesByRequestId.get(requestId);
     }
 
-    private void startSearch(Part part, CostLimit limit) {
-        part.cancelQuote();
-        part.interruption = null;
-        RouteSearch search = createSearch(part, List.of(), Map.of());
-        if (search != null) {
-            search.excludeDomainSequence(Reservations.getRoute(part.best));
-            startQuote(new Step(limit, part, part, Map.of(), search, null));
+    private List<Search> createSearches(CostLimit limit) {
+        List<Search> searches = new ArrayList<>();
+        SequencedSet<CostPart> remainingParts = new LinkedHashSet<>(listParts(limit));
+        while (!remainingParts.isEmpty()) {
+            JointSearch jointSearch = new JointSearch(limit);
+            for (CostPart part :
+                    Traverser.<CostPart>forGraph(node -> node.diverseParts).breadthFirst(remainingParts.getFirst())) {
+                if (remainingParts.remove(part)) {
+                    jointSearch.parts.add(part);
+                    searches.add(new PartSearch(part, jointSearch));
+                }
+            }
+            searches.add(jointSearch);
+        }
+        return searches;
+    }
+
+    private Iterable<JointSearch> listJointSearches(CostLimit limit) {
+        return Iterables.filter(Objects.requireNonNull(searchesByExceededLimit.get(limit)), JointSearch.class);
+    }
+
+    private void scheduleTurn() {
+        if (!turnScheduled && !pendingSteps.isEmpty()) {
+            turnScheduled = true;
+            coordinator.getScheduler().schedule(0, this::runTurn);
         }
     }
 
+    private void runTurn() {
+        for (int count = 0; count < MAX_STEP_COUNT_PER_TURN && !pendingSteps.isEmpty(); count++) {
+            Map.Entry<Search, Runnable> step = pendingSteps.pollFirstEntry();
+            step.getValue().run();
+            checkOutcome(step.getKey().limit);
+        }
+        turnScheduled = false;
+        scheduleTurn();
+    }
+
     /** Returns null if {@code part} cannot take another route. */
-    private @Nullable RouteSearch createSearch(Part part, List<Part> avoidedParts, Map<Part, Reservation> moves) {
-        if (part.best.getPathCount() == 0 || RequestResolver.hasFixedPath(part.member.reservation)) {
+    private @Nullable RouteSearch createRouteSearch(CostPart part, List<Route> avoidedRoutes) {
+        if (part.getBest().getPathCount() == 0 || RequestResolver.hasFixedPath(part.member.reservation)) {
             return null;
         }
-        List<Route> avoidedRoutes =
-                avoidedParts.stream().map(other -> getMovedRoute(other, moves)).toList();
         try {
             RouteSearch search = coordinator
                     .getResolver()
@@ -235,86 +400,58 @@ final class CostSearch {
         }
     }
 
-    /** The quote starts in a task of its own, because it may be refused at once. */
-    private void startQuote(Step step) {
-        PartQuote quote = new PartQuote(step);
-        step.owner.quote = quote;
-        coordinator.getScheduler().enqueue(() -> {
-            if (step.owner.quote == quote) {
-                coordinator.startNegotiation(quote);
+    private void checkOutcome(CostLimit limit) {
+        List<Search> searches = Objects.requireNonNull(searchesByExceededLimit.get(limit));
+        if (computeExcessMicros(limit, CostPart::getBest) == 0) {
+            searches.forEach(Search::cancel);
+            searchesByExceededLimit.remove(limit);
+            if (searchesByExceededLimit.isEmpty()) {
+                partsByRequestId.forEach((requestId, part) -> plannedRoutesByRequestId.put(requestId, part.getRoute()));
+                holdAction.run();
             }
-        });
-    }
-
-    /** Returns a part that has not moved and is no longer diverse from one that has, or null. */
-    private static @Nullable Part findDisplacedPart(Map<Part, Reservation> moves) {
-        for (Part moved : moves.keySet()) {
-            Exclusions exclusions = Exclusions.NONE.withRoute(getMovedRoute(moved, moves));
-            for (Part other : moved.diverseParts) {
-                if (!moves.containsKey(other) && !exclusions.allowsRoute(getMovedRoute(other, moves))) {
-                    return other;
+            return;
+        }
+        // No joint move can reach a limit that even the cheapest route of each part exceeds.
+        if (computeExcessMicros(limit, CostPart::getLowerBound) == 0) {
+            for (JointSearch jointSearch : listJointSearches(limit)) {
+                if (jointSearch.outdated) {
+                    jointSearch.outdated = false;
+                    jointSearch.restart();
                 }
             }
         }
-        return null;
-    }
-
-    private static Route getMovedRoute(Part part, Map<Part, Reservation> moves) {
-        return Reservations.getRoute(moves.getOrDefault(part, part.best));
-    }
-
-    private void applyMoves(CostLimit limit, Map<Part, Reservation> moves) {
-        deadline.recordProgress();
-        moves.forEach((part, priced) -> part.best = priced);
-        listParts(limit).stream()
-                .filter(part ->
-                        moves.containsKey(part) || part.diverseParts.stream().anyMatch(moves::containsKey))
-                .forEach(part -> startSearch(part, limit));
-        checkOutcome(limit);
-    }
-
-    private void checkOutcome(CostLimit limit) {
-        List<Part> parts = listParts(limit);
-        if (computeExcessMicros(limit, Map.of()) == 0) {
-            parts.forEach(Part::cancelQuote);
-            exceededLimits.remove(limit);
-            if (exceededLimits.isEmpty()) {
-                partsByRequestId.forEach(
-                        (requestId, part) -> plannedRoutesByRequestId.put(requestId, Reservations.getRoute(part.best)));
-                holdAction.run();
-            }
-        } else if (parts.stream().allMatch(part -> part.quote == null)) {
-            Part cause = parts.stream()
-                    .filter(part -> part.interruption != null)
-                    .findFirst()
-                    .orElse(parts.getFirst());
-            Refusal interruption = cause.interruption;
-            transaction.refuseByOrigin(
-                    cause.member,
-                    interruption == null ? Refusal.Reason.PRICE : interruption.getReason(),
-                    "",
-                    limit.describeExcess(listBest(limit, Map.of()))
-                            + (interruption == null
-                                    ? ""
-                                    : ", and a cheaper route may exist: " + interruption.getDetail()));
+        if (searches.stream().noneMatch(Search::isRunning)) {
+            refuseGroup(
+                    limit,
+                    searches.stream()
+                            .map(search -> search.interruption)
+                            .filter(Objects::nonNull)
+                            .findFirst()
+                            .orElse(null));
         }
     }
 
-    /** Returns the member with the highest price limit at which a route, together with {@code moves}, can still be an improvement. */
-    private Reservation limitPrice(Part part, Map<Part, Reservation> moves) {
+    private void refuseGroup(CostLimit limit, @Nullable Interruption interruption) {
+        String detail = limit.describeExcess(listPriced(limit, CostPart::getBest));
+        if (interruption == null) {
+            transaction.refuseByOrigin(listParts(limit).getFirst().member, Refusal.Reason.PRICE, "", detail);
+        } else {
+            transaction.refuseByOrigin(
+                    interruption.part.member,
+                    interruption.refusal.getReason(),
+                    "",
+                    detail + ", and a cheaper route may exist: " + interruption.refusal.getDetail());
+        }
+    }
+
+    /** Returns the member with the highest price limit at which a route, together with {@code savedMicros}, can still be an improvement. */
+    private Reservation limitPrice(CostPart part, long savedMicros) {
         Reservation member = part.member.reservation;
+        Reservation best = part.getBest();
         Reservation old = coordinator.getFeeds().findReplaced(member);
         long maxMicros = LongMath.saturatedAdd(
-                part.best.getTotalMicros() - 1,
-                old == null ? 0 : old.getTotalMicros() - part.best.getReplacedCreditMicros());
-        for (Map.Entry<Part, Reservation> move : moves.entrySet()) {
-            Reservation best = move.getKey().best;
-            long addedCreditMicros =
-                    Math.max(0, move.getValue().getReplacedCreditMicros() - best.getReplacedCreditMicros());
-            maxMicros = LongMath.saturatedAdd(
-                    LongMath.saturatedAdd(maxMicros, addedCreditMicros),
-                    best.getTotalMicros() - move.getValue().getTotalMicros());
-        }
+                LongMath.saturatedAdd(best.getTotalMicros() - 1, savedMicros),
+                old == null ? 0 : old.getTotalMicros() - best.getReplacedCreditMicros());
         ReservationRequest request = Requests.getEffective(member);
         return member.toBuilder()
                 .setEffectiveRequest(request.toBuilder()
@@ -335,21 +472,19 @@ final class CostSearch {
                         .build();
     }
 
-    private long computeExcessMicros(CostLimit limit, Map<Part, Reservation> moves) {
-        return limit.computeExcessMicros(listBest(limit, moves));
+    private long computeExcessMicros(CostLimit limit, Function<CostPart, Reservation> getPriced) {
+        return limit.computeExcessMicros(listPriced(limit, getPriced));
     }
 
-    private List<Reservation> listBest(CostLimit limit, Map<Part, Reservation> moves) {
-        return listParts(limit).stream()
-                .map(part -> moves.getOrDefault(part, part.best))
-                .toList();
+    private List<Reservation> listPriced(CostLimit limit, Function<CostPart, Reservation> getPriced) {
+        return listParts(limit).stream().map(getPriced).toList();
     }
 
-    private List<Part> listParts(CostLimit limit) {
+    private List<CostPart> listParts(CostLimit limit) {
         return limit.requestIds().stream().map(this::getPart).toList();
     }
 
-    private Part getPart(String requestId) {
+    private CostPart getPart(String requestId) {
         return Objects.requireNonNull(partsByRequestId.get(requestId), requestId);
     }
 }
