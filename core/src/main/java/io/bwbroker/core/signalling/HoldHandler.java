@@ -111,10 +111,20 @@ final class HoldHandler {
         return vote;
     }
 
-    /** Rule 1: the hold stays until the origin aborts. */
+    /**
+     * Rule 1: the hold stays until the origin aborts. But if this domain may have voted {@code HELD}, a deposed leader's {@code COMMIT}
+     * can still arrive. A tombstone then precedes the refusal, so that it does not charge for an attempt that the origin aborts.
+     */
     void onRefused(@Nullable Participation participation, Refusal refusal) {
-        if (participation != null && participation.isHolding()) {
+        if (participation == null || !participation.isHolding()) {
+            return;
+        }
+        if (participation.revocable || participation.local.isOrigin() || Disruptions.isWriteOff(refusal)) {
             answerWhenDurable(participation, OfferList.EMPTY, refusal);
+        } else {
+            participations.remove(participation.local);
+            refusals.relayRefusal(participation.local, participation.hold.getSeq(), refusal);
+            scheduleQueueCheck();
         }
     }
 

@@ -38,6 +38,11 @@ record RefusalRecorder(LeaderLog log, DecisionFactory decisions, SignalSender se
         appendTombstone(local, DecisionRecord.newBuilder(), refusal, Signal.Type.REFUSED);
     }
 
+    /** Replaces the hold with a tombstone that has {@code refusal}, which is that of a downstream domain. */
+    void relayRefusal(LocalAttempt local, long holdSeq, Refusal refusal) {
+        appendTombstone(local, DecisionRecord.newBuilder().setAbortedHoldSeq(holdSeq), refusal, Signal.Type.REFUSED);
+    }
+
     /** Drops the hold in the same record, and sends no answer. */
     void replaceHoldWithTombstone(LocalAttempt local, long holdSeq, String rule) {
         log.append(LogRecord.newBuilder()

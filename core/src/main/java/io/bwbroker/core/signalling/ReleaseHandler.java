@@ -59,7 +59,7 @@ record ReleaseHandler(
             return;
         }
         if (!attemptRecord.hasHold()) {
-            answerIfWrittenOff(local);
+            answerIfWrittenOff(local, attemptRecord);
             return;
         }
         if (attemptRecord.hasReleasedAtS()) {
@@ -188,11 +188,13 @@ record ReleaseHandler(
     }
 
     /** No domain from here on has charged for a hold that was written off, so the upstream domains credit their prices in full. */
-    private void answerIfWrittenOff(LocalAttempt local) {
+    private void answerIfWrittenOff(LocalAttempt local, AttemptRecord tombstone) {
         Termination termination = log.findTermination(local.getReservationId());
-        if (termination != null
-                && termination.getAttempt().equals(local.key())
-                && !termination.getDisruption().getWrittenOffDomain().isEmpty()) {
+        boolean isRelayedRefusal = !tombstone.getRefusal().getDomain().equals(local.getDomain());
+        if (isRelayedRefusal
+                || (termination != null
+                        && termination.getAttempt().equals(local.key())
+                        && !termination.getDisruption().getWrittenOffDomain().isEmpty())) {
             Signal released = createSignal(Signal.Type.RELEASED, local)
                     .addAllExtraCreditsMicros(Collections.nCopies(
                             local.attempt().getDomainsCount() - local.index(), Limits.MAX_PRICE_MICROS))

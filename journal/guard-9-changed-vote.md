@@ -1,0 +1,13 @@
+# guard-9: a changed vote made an honest domain charge for a refused request
+
+**Found by** a model's review of the protocol. A scripted run reproduced it.
+
+**Cause.** A transit domain relayed the `REFUSED` and kept its hold, so the delayed `COMMIT` of the origin's deposed leader could overtake the `ABORT`.
+
+**Options.** A durable decision or vote costs every setup a replication round. Answering from the vote in memory does not survive a failover, and would commit across a restored domain that has fenced the attempt.
+
+**Fix.** A domain that may have voted `HELD` replaces its hold with a tombstone before it relays a refusal. If the origin had decided after all, its `COMMIT` meets that tombstone, and the request ends with 410 and no cost.
+
+**Cost and limits.** One more replication round for a refusal after a failover. A refusal that claims a write-off is relayed as before.
+
+**Test.** `ChangedVoteTest`. The simulation checks a refusal for capacity only in the domain that has made it.
