@@ -342,8 +342,8 @@ def check_disruption_causes(record: Record) -> Iterator[str]:
                 yield f"{reservation_id} has disruption={item} that no operator has declared"
 
 
-def compute_credit_micros(record: Record, reservation: Json, domain_id: str, released_s: float) -> int:
-    """Assumes default refund terms, and that no outage precedes the release, which a client saw at `released_s`."""
+def compute_credit_micros(record: Record, reservation: Json, domain_id: str) -> int:
+    """Assumes default refund terms, and that no outage precedes the release. MoneyModelTest covers both."""
     end_s = parse_time(reservation["end"])
     duration_s = end_s - parse_time(reservation["start"])
     unused_s = min(duration_s, max(0, end_s - parse_time(reservation["released_at"])))
@@ -352,12 +352,6 @@ def compute_credit_micros(record: Record, reservation: Json, domain_id: str, rel
     disrupted_micros = fee_micros + usage_micros - usage_micros * (duration_s - unused_s) // duration_s
     if any(item["start"] < item.get("end", "~") for item in reservation.get("disruptions", [])):
         return disrupted_micros
-    # A termination that loses the race with a release counts in the domains that it has reached, and so does an outage
-    # that is withdrawn during a replacement.
-    termination_sent_s = record.termination_sent_s.get(reservation["reservation_id"], math.inf)
-    if termination_sent_s < released_s or "disruptions" in reservation:
-        if reservation["credit_micros_by_domain"][domain_id] == disrupted_micros:
-            return disrupted_micros
     replacement = record.reservations.get(get_related_id(reservation, "replaced_by") or "", {})
     is_shared = any(hop["domain"] == domain_id for hop in replacement.get("hops", []))
     return usage_micros * unused_s // duration_s + (fee_micros if is_shared else 0)
@@ -366,7 +360,6 @@ def compute_credit_micros(record: Record, reservation: Json, domain_id: str, rel
 def check_charges(record: Record) -> Iterator[str]:
     """Promise 4: the ledgers equal those that follow from the tariffs and the confirmed reservations."""
     yield from check_disruption_causes(record)
-    released_s = find_answer_times(record, "state", "released")
     topology = record.topology
     expected: dict[str, Counter[tuple[object, ...]]] = {"charges": Counter(), "credits": Counter()}
     for reservation in list_by_outcome(record, "confirmed"):
@@ -383,7 +376,7 @@ def check_charges(record: Record) -> Iterator[str]:
         for index, domain_id in enumerate(domain_ids):
             expected["charges"][domain_id, reservation_id, prices[index], payers[index], sum(prices[index + 1 :])] += 1
             if reservation["state"] == "released":
-                credit_micros = compute_credit_micros(record, reservation, domain_id, released_s[reservation_id])
+                credit_micros = compute_credit_micros(record, reservation, domain_id)
                 expected["credits"][domain_id, reservation_id, credit_micros] += 1
                 if reservation["credit_micros_by_domain"][domain_id] != credit_micros:
                     yield f"{reservation_id} does not state credit_micros={credit_micros} for domain={domain_id}"

@@ -24,8 +24,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -146,7 +146,7 @@ public final class NoticeSender {
     private final SignalBatches receivedNotices;
 
     private final Map<NoticeKey, Notice> notices = new HashMap<>();
-    private Predicate<LocalAttempt> settledWithoutUpstream = _ -> false;
+    private BiPredicate<LocalAttempt, Disruption> settledWithoutUpstream = (_, _) -> false;
 
     /** The origin records nothing while {@code recording} is false. An owner answers {@code VERIFY} only while {@code admitting}. */
     public NoticeSender(
@@ -167,7 +167,7 @@ public final class NoticeSender {
     }
 
     /** This domain answers the termination of an attempt that passes {@code check} in place of the origin. */
-    void setSettlementCheck(Predicate<LocalAttempt> check) {
+    void setSettlementCheck(BiPredicate<LocalAttempt, Disruption> check) {
         settledWithoutUpstream = check;
     }
 
@@ -199,7 +199,7 @@ public final class NoticeSender {
             relayOutageCopy(local, signal.getDisruptions(0));
         } else if (!fromUpstream
                 && Disruptions.isTermination(signal.getDisruptions(0))
-                && settledWithoutUpstream.test(local)) {
+                && settledWithoutUpstream.test(local, signal.getDisruptions(0))) {
             reader.log().runWhenAllDurable(() -> relayAnswer(local, signal.getDisruptions(0), ""));
         } else if (fromUpstream) {
             relayAnswer(local, signal.getDisruptions(0), signal.getReplacedBy());

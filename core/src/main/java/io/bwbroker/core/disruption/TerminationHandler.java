@@ -175,7 +175,7 @@ public final class TerminationHandler {
         this.participant = participant;
         this.notices = notices;
         this.inheritedHoldSeq = state.getNextDecisionSeq() - 1;
-        notices.setSettlementCheck(participant::isSettledWithoutUpstream);
+        notices.setSettlementCheck(this::settleWithoutUpstream);
         participant.setAbortedListener(local -> {
             OwnRelease release = ownReleases.remove(local.key());
             if (release != null) {
@@ -255,6 +255,21 @@ public final class TerminationHandler {
                         && stored.getAbsenceStartS() >= state.getHeader().getSuspendedUntilMs() / 1000
                 ? Math.min(startS, stored.getAbsenceStartS())
                 : startS;
+    }
+
+    /** Returns whether {@code local} is settled. If the write-off of its upstream neighbour has skipped it, {@code termination} now ends it. */
+    private boolean settleWithoutUpstream(LocalAttempt local, Disruption termination) {
+        String upstreamId = local.getUpstreamDomain();
+        Termination order =
+                local.isOrigin() || participant.isConnected(upstreamId) ? null : log.findTermination(upstreamId);
+        if (order != null && order.hasDisruption() && order.getComplete()) {
+            AttemptRecord attemptRecord = log.findAttemptRecord(local);
+            if (attemptRecord != null && attemptRecord.hasHold() && !attemptRecord.hasReleasedAtS()) {
+                startTermination(
+                        order.getActor(), local, Disruptions.backdate(order.getDisruption(), termination.getStartS()));
+            }
+        }
+        return participant.isSettledWithoutUpstream(local);
     }
 
     /** Keeps an order of format version 3 from covering later holds. */

@@ -1,7 +1,8 @@
 package io.bwbroker.core.origin;
 
 import io.bwbroker.core.model.feed.Reservations;
-import io.bwbroker.proto.FeedStatusOrBuilder;
+import io.bwbroker.proto.FeedStatus;
+import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import java.math.BigInteger;
 import java.util.HashMap;
@@ -45,15 +46,24 @@ final class AmountRange {
                 && netMicrosByFeedId.values().stream().allMatch(AmountRange::fitsLong);
     }
 
-    /** Returns whether the sums of a revision's {@code quote} fit. */
-    static boolean isInRange(FeedStatusOrBuilder quote) {
+    /** Returns a revision's {@code quote}, whose last member {@code originId} refuses if a sum does not fit. */
+    static FeedStatus limitQuote(FeedStatus.Builder quote, String originId) {
         BigInteger charges = BigInteger.ZERO;
         BigInteger credits = BigInteger.valueOf(quote.getReleaseCreditMicros());
         for (Reservation member : quote.getReservationsList()) {
             charges = charges.add(BigInteger.valueOf(member.getTotalMicros()));
             credits = credits.add(BigInteger.valueOf(member.getReplacedCreditMicros()));
         }
-        return fitsLong(charges) && fitsLong(credits);
+        if (!fitsLong(charges) || !fitsLong(credits)) {
+            quote.getReservationsBuilder(quote.getReservationsCount() - 1)
+                    .setPhase(Reservation.Phase.REFUSED)
+                    .setRefusal(Refusal.newBuilder()
+                            .setReason(Refusal.Reason.PRICE)
+                            .setDomain(originId)
+                            .setDetail(DETAIL))
+                    .clearReplacedCreditMicros();
+        }
+        return quote.build();
     }
 
     private void addAmounts(Reservation reservation, long addedChargeMicros, long addedCreditMicros) {

@@ -125,13 +125,34 @@ public final class CustomerHandler {
                     return;
                 }
                 Reservation present = getPresentVersion(Reservations.createKey(reservation));
-                call.completeAfterBarrier(new Reply.Success<>(
-                        Reservations.isUnreleased(present)
-                                ? Release.begin(log, present, environment.getDomainTimeMs() / 1000)
-                                        .build()
-                                : present));
+                if (Reservations.isUnreleased(present)) {
+                    call.completeAfterBarrier(
+                            new Reply.Success<>(Release.begin(log, present, environment.getDomainTimeMs() / 1000)
+                                    .build()));
+                } else {
+                    answerRefund(present, call);
+                }
             });
         });
+    }
+
+    /** Answers with the credits of the last replacement that the origin has made of {@code released}, which its feed may no longer list. */
+    private void answerRefund(Reservation released, PendingCall<Reservation> call) {
+        Reservation last = released;
+        while (!last.getReplacedBy().isEmpty()) {
+            ByteString key = StoreKeys.createReservationKey(last.getCustomer(), last.getReplacedBy());
+            if (!reader.isResident(key)) {
+                Reservation cursor = last;
+                load(key, call, () -> answerRefund(cursor, call));
+                return;
+            }
+            Reservation next = log.findReservation(key);
+            if (next == null || !Reservations.getOriginalId(next).equals(Reservations.getOriginalId(last))) {
+                break;
+            }
+            last = next;
+        }
+        call.completeAfterBarrier(new Reply.Success<>(last));
     }
 
     public void quote(String customer, ReservationRequest request, PendingCall<Reservation> call) {

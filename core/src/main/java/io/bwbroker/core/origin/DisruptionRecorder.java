@@ -78,7 +78,7 @@ public final class DisruptionRecorder {
                 }
             } else if (reservation.getPhase() != Reservation.Phase.UNDECIDED
                     && reservation.getPhase() != Reservation.Phase.COMMITTING
-                    && !shortensOutageOfReplaced(reservation, disruption)
+                    && !shortensOutageOfReroute(key, reservation, disruption)
                     && recordOutage(reservation, disruption)) {
                 answer.accept("");
             } else {
@@ -87,9 +87,12 @@ public final class DisruptionRecorder {
         });
     }
 
-    /** The offers and the limits of a replacement count on the credit for the outage, so a withdrawal waits for its outcome. */
-    private boolean shortensOutageOfReplaced(Reservation reservation, Disruption outage) {
-        return state.findUndecidedReplacement(reservation) != null
+    /** The price limit of a reroute counts on the credit for the outage, so a withdrawal waits for its outcome. */
+    private boolean shortensOutageOfReroute(ByteString key, Reservation reservation, Disruption outage) {
+        ByteString changeKey = state.findUndecidedChange(key);
+        Reservation change = changeKey == null ? null : state.findOpenReservation(changeKey);
+        return change != null
+                && change.getRequest().getReroute()
                 && reservation.getDisruptionsList().stream()
                         .anyMatch(
                                 known -> Disruptions.hasSameCause(known, outage) && outage.getEndS() < known.getEndS());

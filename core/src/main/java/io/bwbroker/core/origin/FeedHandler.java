@@ -78,8 +78,9 @@ public record FeedHandler(Coordinator coordinator, CustomerHandler customers, Gr
                             coordinator,
                             plan,
                             call,
-                            quoted -> call.completeAfterBarrier(new Reply.Success<>(
-                                    quote.addAllReservations(quoted).build())))
+                            quoted -> call.completeAfterBarrier(new Reply.Success<>(AmountRange.limitQuote(
+                                    quote.addAllReservations(quoted),
+                                    coordinator.getState().getDomainId()))))
                     .start(() -> quoteRevision(customer, feedId, revision, call));
         });
     }

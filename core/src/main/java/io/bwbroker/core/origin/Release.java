@@ -159,12 +159,7 @@ final class Release extends Operation {
                     && !stored.getNeverConfirmed()
                     && !stored.getDisruptionsList().contains(outage)) {
                 Reservation impaired = stored.toBuilder().addDisruptions(outage).build();
-                log.append(
-                        coordinator.getFeeds().needsRow(impaired)
-                                ? coordinator.getFeeds().createOutageRecord(impaired, outage, /* isNew= */ true)
-                                : LogRecord.newBuilder()
-                                        .setReservation(impaired)
-                                        .setImpairment(true));
+                log.append(coordinator.getFeeds().createOutageRecord(impaired, outage, /* isNew= */ true));
             }
         }
     }

@@ -26,6 +26,7 @@ import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -142,17 +143,20 @@ record Admitter(
         long arrivalS = local.getArrivalMs() / 1000;
         long takeoverS = Math.min(arrivalS, clockGuard.boundEventTimeS(arrivalS));
         Allocation sold = old.getAllocation();
-        Offer offer = new Purchase(old.getOffer(), sold)
+        Function<Boolean, Offer> createOffer = disrupted -> new Purchase(old.getOffer(), sold)
                 .createReplacementOffer(
                         new Purchase(verdict.offer(), verdict.allocation()),
                         block -> state.getConfig().getAdmission().listParts(local, block),
                         takeoverS,
-                        Disruptions.affectInterval(
-                                local.context().getDisruptionsList(), sold.getStartS(), sold.getEndS()),
+                        disrupted,
                         local.getDomainCount());
+        // The credit applies only if no disruption remains at the release, so it follows from the offer without one.
+        Offer offer = createOffer.apply(false);
+        boolean disrupted =
+                Disruptions.affectInterval(local.context().getDisruptionsList(), sold.getStartS(), sold.getEndS());
         return new Verdict.Admissible(
                 verdict.load(),
-                OfferList.copyOf(List.of(offer)),
+                OfferList.copyOf(List.of(disrupted ? createOffer.apply(true) : offer)),
                 verdict.contended(),
                 Billing.computeReplacement(old, offer, takeoverS).build(),
                 verdict.overlaps());

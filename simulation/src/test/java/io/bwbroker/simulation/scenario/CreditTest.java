@@ -342,6 +342,33 @@ class CreditTest {
                 .isEqualTo(scenario.getReservation("old").getReleasedAtS());
     }
 
+    @Test
+    void deferredCreditIsWrittenAlthoughTheWriteOffSkipsItsEndedReservation() {
+        scenario.reserve("feed", scenario.createRequest(10).setDurationS(10));
+        base.dropSignals("d1", "d0", Signal.Type.DISRUPTED);
+        scenario.startTermination("d2", "feed");
+        base.runForMs(30_000);
+        base.stop("d0");
+
+        scenario.writeOff("d1", "d0");
+
+        base.runForMs(5_000);
+        assertThat(scenario.getNetMicros("d3", "feed")).isZero();
+    }
+
+    @Test
+    void outageThatIsWithdrawnDuringAReplacementEarnsOnlyTheKeptTime() {
+        Reservation old = scenario.reserve("old", scenario.createRequest(600));
+        scenario.declareOutage("d3", "cut", "d3-destination", old.getEndS() - 60, old.getEndS());
+        base.dropSignals("d1", "d2", Signal.Type.COMMIT);
+        scenario.startRequest("new", createReplacement("old").setDurationS(1_000));
+        scenario.withdrawOutage("d3", "cut");
+
+        deliverAllSignals();
+
+        assertDeliveredTime("old", 2_600);
+    }
+
     /** The last outages of the longer series are adjacent, so that their hull has no gap. */
     @ParameterizedTest
     @ValueSource(ints = {14, 70})

@@ -64,8 +64,9 @@ final class MoneyModel {
     /** {@code replacement} is null unless this domain has sold one. */
     long getCreditMicros(long releasedAtS, RangeSet<Long> disruptedTime, MoneyModel replacement) {
         boolean disrupted = isDisrupted(disruptedTime);
-        long creditMicros = disrupted || (replacement != null && releasedAtS < endS) ? feeMicros : 0;
-        if (replacement != null && !disrupted) {
+        long creditMicros = disrupted ? feeMicros : 0;
+        if (replacement != null && !disrupted && releasedAtS < endS) {
+            creditMicros += replacement.feeMicros;
             creditMicros +=
                     replacement.streamCells().mapToLong(Cell::carriedMicros).sum();
         }

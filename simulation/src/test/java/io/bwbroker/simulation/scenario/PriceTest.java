@@ -5,6 +5,8 @@ import static io.bwbroker.simulation.scenario.WriteOffScenario.createReplacement
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Offer;
@@ -14,9 +16,11 @@ import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Terms;
+import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.Scheduler;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -134,6 +138,26 @@ class PriceTest {
         scenario.reserve("next", createReplacement("feed").setStartS(START_S));
 
         assertNetMicros(2 * (FEE_MICROS + 3_600), "feed", "next");
+    }
+
+    @Test
+    void refundOfARevisedReservationStaysAfterItsRelease() {
+        setTerms(createTerms());
+        reserve(START_S);
+        for (long mbps : List.of(2L, 4L)) {
+            FeedRevision revision = FeedRevision.newBuilder().setMbps(mbps).build();
+            scenario.<GroupStatus>startCall(
+                    "d0",
+                    (broker, callback) ->
+                            broker.reviseFeed(CheckedClient.CUSTOMER, "feed", "r" + mbps, revision, callback));
+        }
+        scenario.startRelease("feed");
+
+        Reservation refund = scenario.<Reservation>startCall(
+                        "d0", (broker, callback) -> broker.quoteRelease(CheckedClient.CUSTOMER, "feed", callback))
+                .getValue();
+
+        assertThat(refund.getHopsList()).extracting(Hop::getCreditMicros).containsOnly(4 * 3_600L);
     }
 
     private void reserve(long startS) {

@@ -106,7 +106,9 @@ public final class FeedPlanner {
                 ? terms.getMaxPriceMicros()
                 : Math.max(bookedMicros, feed.getMaxPriceMicros());
         if (feed.hasReroutePercent()) {
-            limitMicros = bookedMicros + LongMath.saturatedMultiply(bookedMicros, feed.getReroutePercent()) / 100;
+            long percent = 100L + feed.getReroutePercent();
+            limitMicros = LongMath.saturatedAdd(
+                    LongMath.saturatedMultiply(bookedMicros / 100, percent), bookedMicros % 100 * percent / 100);
         }
         Reservation.Builder reroute = createReservation(
                         new Part(old, Math.max(nowS, old.getStartS()), old.getEndS()),

@@ -82,9 +82,11 @@ public record Purchase(Offer offer, Block block) {
         return Math.max(0, computeRefundMicros(kept, takeoverS) - computeRefundMicros(kept, releasedAtS));
     }
 
-    /** Returns what the domain credits beyond its tiers when {@code replacement} takes over: the setup fee, and what that carries. */
+    /** Returns what the domain credits beyond its tiers when {@code replacement} takes over: the lower setup fee, and what that carries. */
     public long computeReplacementCreditMicros(Offer replacement, long takeoverS) {
-        return takeoverS < block.getEndS() ? getFeeMicros(offer) + replacement.getCarriedMicros() : 0;
+        return takeoverS < block.getEndS()
+                ? Math.min(getFeeMicros(offer), getFeeMicros(replacement)) + replacement.getCarriedMicros()
+                : 0;
     }
 
     /**
