@@ -228,7 +228,8 @@ record RecordAdopter(
         } else {
             Allocation.Builder allocation = local.createAllocation();
             String conflict = collectOwnLinks(local, allocation);
-            if (conflict != null) {
+            // The owner may have removed the link of a reservation that needs no capacity any more.
+            if (conflict != null && !record.isReleased() && allocation.getEndS() > clockGuard.getPastEndS()) {
                 return conflict;
             }
             hold = replacements.addReplacement(
@@ -251,14 +252,15 @@ record RecordAdopter(
 
     private @Nullable String collectOwnLinks(LocalAttempt local, Allocation.Builder allocation) {
         Topology topology = state.getConfig().getTopology();
+        String conflict = null;
         for (String linkId : List.of(local.getIngress(), local.getEgress())) {
             if (state.getLinks().getCalendars().containsKey(linkId)) {
                 allocation.addLinks(linkId);
             } else if (topology.findLinkOwner(linkId) == null) {
-                return "the directory has no link or site " + linkId;
+                conflict = "the directory has no link or site " + linkId;
             }
         }
-        return null;
+        return conflict;
     }
 
     /** The past may exceed a capacity that was lowered since. An outage stops sales, but ends no reservation. */

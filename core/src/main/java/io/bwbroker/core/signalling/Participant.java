@@ -95,7 +95,7 @@ public final class Participant implements NeighbourListener {
                 signer,
                 receipts,
                 releases,
-                new WrittenOffCommits(log, sender));
+                new WrittenOffCommits(state, log, sender));
         probes = new ProbeHandler(log, decisions, admitter, sender, refusals);
         stalls = new StallMonitor(participations, sender, scheduler, environment);
         for (LoggedHold hold : state.getHolds().getLoggedHolds()) {

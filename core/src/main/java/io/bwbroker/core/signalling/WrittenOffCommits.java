@@ -2,6 +2,8 @@ package io.bwbroker.core.signalling;
 
 import static io.bwbroker.core.signalling.SignalSender.createSignal;
 
+import io.bwbroker.proto.Hold;
+import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.ledger.Disruptions;
@@ -15,7 +17,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps {@code COMMIT} from an attempt that a write-off has ended, and tells an origin that still sends it. */
-record WrittenOffCommits(LeaderLog log, SignalSender sender) {
+record WrittenOffCommits(DomainState state, LeaderLog log, SignalSender sender) {
     /** Returns the write-off among {@code disruptions}, or null. */
     static @Nullable Disruption findWriteOff(List<Disruption> disruptions) {
         return disruptions.stream().filter(Disruptions::isWriteOff).findFirst().orElse(null);
@@ -37,7 +39,7 @@ record WrittenOffCommits(LeaderLog log, SignalSender sender) {
             }
             return true;
         }
-        Disruption standing = sender.findWriteOff(local.getDownstreamDomain(), attemptRecord.getHold());
+        Disruption standing = findStandingWriteOff(local, attemptRecord.getHold());
         Disruption ending = attemptRecord.getDisruptionsList().stream()
                 .filter(known -> known.getUnconfirmed() || Disruptions.isDownstreamWriteOff(known, local.attempt()))
                 .max(Comparator.comparing(Disruption::getUnconfirmed))
@@ -53,6 +55,24 @@ record WrittenOffCommits(LeaderLog log, SignalSender sender) {
             sendNotice(local, standing);
         }
         return true;
+    }
+
+    /** A downstream domain that is no neighbour any more never answers, so it counts as written off from the attempt's end. */
+    private @Nullable Disruption findStandingWriteOff(LocalAttempt local, Hold hold) {
+        String downstreamId = local.getDownstreamDomain();
+        Disruption writeOff = sender.findWriteOff(downstreamId, hold);
+        return writeOff != null
+                        || local.isLast()
+                        || sender.isConnected(downstreamId)
+                        || state.getConfig().getTopology().getNeighbours(local.getDomain()).contains(downstreamId)
+                ? writeOff
+                : Disruption.newBuilder()
+                        .setDomain(local.getDomain())
+                        .setWrittenOffDomain(downstreamId)
+                        .setReason("the border has no link any more")
+                        .setStartS(local.attempt().getEndS())
+                        .setEndS(Limits.MAX_TIME_S)
+                        .build();
     }
 
     /** A domain without a commit answers {@code RELEASE} with the largest credit. */
