@@ -71,6 +71,8 @@ final class DomainDataLoss {
     private void resumeDomain() throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         run.faults.restoreNodes();
+        run.faults.awaitReady(nodes);
+        run.healFaults();
         AtomicReference<String> lastError = new AtomicReference<>("");
         boolean hasResumed = Polling.tryWaitUntil(Polling.TIMEOUT, () -> {
             try {
@@ -85,7 +87,6 @@ final class DomainDataLoss {
             throw ScenarioException.createFailure("domain " + domain + " does not resume: " + lastError.get());
         }
         run.addFigure("recovery_ms", Polling.measureElapsedMs(startNanos));
-        run.healFaults();
         run.awaitConfirmations(domain, LOST_FEED_COUNT / 4);
         run.finishLoad();
     }

@@ -2,6 +2,7 @@ package io.bwbroker.simulation.check;
 
 import static com.google.common.base.Verify.verify;
 
+import io.bwbroker.proto.StateHeader;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.bwbroker.core.api.DomainView;
@@ -116,6 +117,16 @@ public final class RecoveryChecker implements Observer {
         return call;
     }
 
+    /** Runs for the time of the third promise, and requires that no present hold outlasts it. */
+    public void checkHoldsEnd() {
+        federation.getScheduler().runForMs(CheckedFederation.HOLD_RELEASE_TIMEOUT_MS);
+        for (SimulatedDomain domain : federation.listDomains()) {
+            for (DomainView.HoldStatus hold : domain.getLeader().getBroker().getLocalView().listHolds()) {
+                verify(hold.ageMs() <= CheckedFederation.HOLD_RELEASE_TIMEOUT_MS, "%s keeps %s", domain.getId(), hold);
+            }
+        }
+    }
+
     /** Requires that nothing is in flight, that every confirmation is kept on its whole path, and that nothing else is. */
     public void checkPromises() {
         FederationModel model = new FederationModel(federation.getSpec().listDomainIds());
@@ -133,7 +144,11 @@ public final class RecoveryChecker implements Observer {
                                     .isEmpty(),
                     "%s has unfinished reservations",
                     domain.getId());
-
+        }
+        // An origin may start a reroute at any time, so all ledgers are read at one instant without one.
+        federation.getScheduler().runUntil(
+                () -> federation.listDomains().stream().allMatch(RecoveryChecker::isIdle), 1_000);
+        for (SimulatedDomain domain : federation.listDomains()) {
             loadRows(domain.getLeader().getDiskStore(), model.getDomain(domain.getId()));
             new History(domain.getLeader().getDiskStore())
                     .scanCharges(0, charge -> chargedIds.add(charge.getReservationId()));
@@ -158,6 +173,12 @@ public final class RecoveryChecker implements Observer {
                 "only a part of the group %s is charged",
                 groupId));
         new CheckedFederation(federation, model, null).checkReplicasAgree();
+    }
+
+    private static boolean isIdle(SimulatedDomain domain) {
+        return domain.getLeader().getBroker().getLocalView().getOpenReservationCount() == 0
+                && new History(domain.getLeader().getDiskStore()).listRows(Table.HEADER, StateHeader.parser()).getFirst().getRecordCount()
+                        == domain.getLeader().getBroker().getLocalView().getCounts().getRecordCount();
     }
 
     private ClientCall<Reservation> callForReservation(

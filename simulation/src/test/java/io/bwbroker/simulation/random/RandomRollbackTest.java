@@ -143,7 +143,8 @@ class RandomRollbackTest {
             }
             IntStream.range(0, domain.getNodeCount()).forEach(index -> domain.restart(index, Disk.INTACT));
             runBursts(random.nextInt(1, 6));
-            scheduler.runForMs(15_000);
+            checker.checkHoldsEnd();
+            scheduler.runForMs(5_000);
             ClientCall<RecoveryReport> report = checker.getRecovery(domain.getId());
             scheduler.runUntil(report::isAnswered, 1_000);
             if (report.getValue().configLost()) {
