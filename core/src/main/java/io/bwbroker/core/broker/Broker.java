@@ -240,7 +240,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 notices,
                 outages,
                 terminations,
-                new EventFeeds(state, reader, scheduler));
+                new EventFeeds(state, reader, scheduler, recovery.getPositionBarrier()));
         runAsLeader(leader -> {
             clockGuard.start();
             leader.recovery.start(verified);

@@ -6,6 +6,7 @@ import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.feed.LegacyEvents;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
+import io.bwbroker.core.recovery.PositionBarrier;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StoreReader;
@@ -28,13 +29,17 @@ final class EventFeeds {
     private final DomainState state;
     private final StoreReader reader;
     private final Scheduler scheduler;
+    private final PositionBarrier positionBarrier;
     private final SetMultimap<String, Poll> pollsByFeed = LinkedHashMultimap.create();
     private final Map<String, Long> answerTimesMsByFeed = new HashMap<>();
+    /** The highest seq of each feed that has passed {@code positionBarrier}. */
+    private final Map<String, Long> publishedSeqsByFeed = new HashMap<>();
 
-    EventFeeds(DomainState state, StoreReader reader, Scheduler scheduler) {
+    EventFeeds(DomainState state, StoreReader reader, Scheduler scheduler, PositionBarrier positionBarrier) {
         this.state = state;
         this.reader = reader;
         this.scheduler = scheduler;
+        this.positionBarrier = positionBarrier;
         state.getEvents().setListener(this::onEvent);
     }
 
@@ -74,6 +79,18 @@ final class EventFeeds {
         reader.readHistory(
                 history -> new LegacyEvents(history.view(), feed)
                         .completeEvents(history.listEvents(feed, afterSeq, Limits.MAX_EVENT_COUNT)),
-                poll.call::succeed);
+                events -> publishEvents(feed, events, poll.call));
+    }
+
+    /** An unnoticed rollback would give the seqs of {@code events} to later events, which their reader would skip. */
+    private void publishEvents(String feed, List<Event> events, PendingCall<List<Event>> call) {
+        if (events.isEmpty() || events.getLast().getSeq() <= publishedSeqsByFeed.getOrDefault(feed, 0L)) {
+            call.succeed(events);
+            return;
+        }
+        positionBarrier.runWhenStored(() -> {
+            publishedSeqsByFeed.merge(feed, events.getLast().getSeq(), Math::max);
+            call.succeed(events);
+        });
     }
 }

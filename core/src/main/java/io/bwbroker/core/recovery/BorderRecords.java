@@ -73,7 +73,13 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                 int i = Math.floorMod(local.index() - count, receipts.size());
                 CommitReceipt receipt = sealer.openCommit(local.key(), offers, receipts.get(i));
                 if (receipt != null) {
-                    return addRelease(local, receipt, offers, receipts.subList(0, i + 1), record, true);
+                    return addRelease(
+                            local.withContext(receipt.getUnverifiedContext()),
+                            receipt,
+                            offers,
+                            receipts.subList(0, i + 1),
+                            record,
+                            true);
                 }
             }
         }
@@ -114,7 +120,12 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                 || signed.getPartsMac() != record.getOffers(0).getPartsMac()) {
             return null;
         }
-        CommitReceipt receipt = CommitReceipt.newBuilder().setOffer(offer).build();
+        CommitReceipt.Builder content = CommitReceipt.newBuilder().setOffer(offer);
+        if (record.hasContext()) {
+            content.setUnverifiedContext(
+                    record.getContext().toBuilder().clearSiblings().clearOriginReceipt());
+        }
+        CommitReceipt receipt = content.build();
         List<ByteString> commitReceipts = new ArrayList<>(receipts);
         if (!local.isLast()) {
             commitReceipts.add(sealCommit(local, receipt, downstreamOffers));

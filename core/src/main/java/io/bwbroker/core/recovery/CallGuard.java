@@ -9,6 +9,7 @@ import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Reservation;
+import java.util.stream.Stream;
 
 /** Decides which calls may pass while the domain has or may have lost data. */
 public final class CallGuard {
@@ -16,14 +17,21 @@ public final class CallGuard {
     private final DomainState state;
     private final LeaderLog log;
     private final StartupGate gate;
+    private final NeighbourDirectory neighbours;
     private final DomainRecovery recovery;
     /** From then on every open reservation has its operation, which customers' calls rely on. */
     private boolean operationsStarted;
 
-    CallGuard(DomainState state, LeaderLog log, StartupGate gate, DomainRecovery recovery) {
+    CallGuard(
+            DomainState state,
+            LeaderLog log,
+            StartupGate gate,
+            NeighbourDirectory neighbours,
+            DomainRecovery recovery) {
         this.state = state;
         this.log = log;
         this.gate = gate;
+        this.neighbours = neighbours;
         this.recovery = recovery;
     }
 
@@ -78,9 +86,10 @@ public final class CallGuard {
                         .get(change.getSetCapacity().getId());
                 yield calendar != null
                         && change.getSetCapacity().getCapacityMbps() < calendar.getCapacityMbps()
-                        && !hasReached(RecoveryPhase.RECOVERED);
+                        && awaitsRecordsOfLink(change.getSetCapacity().getId());
             }
-            case PUT_MAINTENANCE_WINDOW -> !hasReached(RecoveryPhase.RECOVERED);
+            case PUT_MAINTENANCE_WINDOW ->
+                awaitsRecordsOfLink(change.getPutMaintenanceWindow().getLink());
             default -> false;
         };
         if (mayContradictRecord) {
@@ -90,6 +99,17 @@ public final class CallGuard {
                     state.getDomainId()
                             + " may lack reservations that this change would contradict; see GET /v1/domain/recovery");
         }
+    }
+
+    /**
+     * Returns whether a neighbour that can use {@code linkId} has yet to send its records or evidence. One that is down counts only for its
+     * own links, because the operator must be able to cut the others before a forced resume sells them.
+     */
+    private boolean awaitsRecordsOfLink(String linkId) {
+        return Stream.concat(
+                        recovery.listUnscannedNeighbours().stream(),
+                        gate.listAwaitedNeighbours().stream().filter(id -> !gate.hasEvidence(id)))
+                .anyMatch(id -> neighbours.canUseLink(id, linkId));
     }
 
     private boolean mayLackLoad(String linkId) {

@@ -57,17 +57,21 @@ final class CommitTracer {
 
     void onTrace(String neighbourId, Trace trace) {
         LocalAttempt local = LocalAttempt.parse(trace.getAttempt(), state.getDomainId());
-        if (local == null || !neighbourId.equals(local.getUpstreamDomain())) {
-            return;
+        if (local != null && neighbourId.equals(local.getUpstreamDomain())) {
+            prefetchRecord(local, () -> answerTrace(local, trace));
         }
+    }
+
+    /** Runs {@code action} once the attempt record of {@code local} is resident, unless too many reads are pending. */
+    void prefetchRecord(LocalAttempt local, Runnable action) {
         ByteString key = Table.ATTEMPT_RECORD.createKey(local.key());
         if (reader.isResident(key)) {
-            answerTrace(local, trace);
+            action.run();
         } else if (pendingPrefetchCount < MAX_PENDING_PREFETCHES) {
             pendingPrefetchCount++;
             reader.prefetch(key, () -> {
                 pendingPrefetchCount--;
-                answerTrace(local, trace);
+                action.run();
             });
         }
     }

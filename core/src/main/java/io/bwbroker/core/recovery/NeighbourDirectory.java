@@ -1,5 +1,6 @@
 package io.bwbroker.core.recovery;
 
+import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.Termination;
@@ -15,6 +16,15 @@ record NeighbourDirectory(DomainState state, LeaderLog log, SessionTable session
     boolean isWrittenOff(String neighbourId) {
         Termination order = sessions.isConnected(neighbourId) ? null : log.findTermination(neighbourId);
         return order != null && order.hasDisruption() && !order.getReconnected();
+    }
+
+    /** Returns whether this domain's {@code linkId} ends at {@code neighbourId}, or is a site and that neighbour is connected. */
+    boolean canUseLink(String neighbourId, String linkId) {
+        Topology topology = state.getConfig().getTopology();
+        return topology.findSiteDomain(linkId) != null
+                ? sessions.isConnected(neighbourId)
+                : neighbourId.equals(topology.findNextDomain(state.getDomainId(), linkId))
+                        || topology.findNextDomain(neighbourId, linkId) != null;
     }
 
     boolean hasIncompleteWriteOff() {

@@ -139,19 +139,24 @@ final class PositionExchange {
         return row == null ? ByteString.EMPTY : row.getSignedPosition();
     }
 
-    void storePosition(String neighbourId, ByteString signed) {
+    /** Acknowledges {@code positionId} unless it is 0. */
+    void storePosition(String neighbourId, ByteString signed, long positionId) {
         if (signed.size() <= MAX_POSITION_BYTES && !signed.equals(getStoredPosition(neighbourId))) {
             log.append(LogRecord.newBuilder()
                     .setNeighbourPosition(NeighbourPosition.newBuilder()
                             .setNeighbour(neighbourId)
                             .setSignedPosition(signed)));
         }
+        if (positionId != 0) {
+            log.runWhenAllDurable(() ->
+                    channel.sendMessage(neighbourId, BorderMessage.newBuilder().setStoredPositionId(positionId)));
+        }
     }
 
     /** The caller has appended whatever follows from the neighbour's evidence. */
     void onEvidenceExamined(String neighbourId) {
         sessions.markHeard(neighbourId);
-        sendPosition(List.of(neighbourId));
+        sendPosition(List.of(neighbourId), /* needsAcknowledgement= */ false);
     }
 
     /** Called after every entry. */
@@ -163,7 +168,7 @@ final class PositionExchange {
                 || header.getConfigVersion() != announced.getConfigVersion()
                 || (!throttled && header.getRecordCount() != announced.getRecordCount())) {
             announced = getPosition();
-            sendPosition(sessions.listHeard());
+            sendPosition(sessions.listHeard(), /* needsAcknowledgement= */ false);
             if (!throttled) {
                 throttled = true;
                 scheduler.schedule(MIN_INTERVAL_MS, () -> {
@@ -175,7 +180,7 @@ final class PositionExchange {
     }
 
     /** Until the operator resumes, the neighbours keep the position that shows a lost configuration, for a further restore. */
-    private void sendPosition(List<String> neighbourIds) {
+    void sendPosition(List<String> neighbourIds, boolean needsAcknowledgement) {
         if (RecoveryStates.hasLostConfig(state.getHeaderView().getRecovery())) {
             return;
         }
@@ -184,8 +189,9 @@ final class PositionExchange {
                 .setConfigChangeSeq(change.getSeq())
                 .setConfigChangeTimeMs(change.getTimeMs())
                 .build();
-        BorderMessage.Builder message =
-                BorderMessage.newBuilder().setSignedPosition(signPosition(position.toByteString()));
+        BorderMessage.Builder message = BorderMessage.newBuilder()
+                .setSignedPosition(signPosition(position.toByteString()))
+                .setPositionId(needsAcknowledgement ? position.getRecordCount() : 0);
         log.runWhenAllDurable(() -> neighbourIds.forEach(id -> channel.sendMessage(id, message)));
     }
 

@@ -27,6 +27,7 @@ final class RecoverySignalFilter implements SignalFilter {
     private final RollbackDetector detector;
     private final CallGuard calls;
     private final CommitTracer tracer;
+    private final CommitRelay relay;
     private final SiblingSearch siblings;
     private final SessionTable sessions;
     private final LeaderLog log;
@@ -42,6 +43,7 @@ final class RecoverySignalFilter implements SignalFilter {
             RollbackDetector detector,
             CallGuard calls,
             CommitTracer tracer,
+            CommitRelay relay,
             SiblingSearch siblings,
             SessionTable sessions) {
         this.sessions = sessions;
@@ -51,6 +53,7 @@ final class RecoverySignalFilter implements SignalFilter {
         this.detector = detector;
         this.calls = calls;
         this.tracer = tracer;
+        this.relay = relay;
         this.siblings = siblings;
         log = adopter.log();
         environment = adopter.environment();
@@ -97,6 +100,7 @@ final class RecoverySignalFilter implements SignalFilter {
         if (log.findAttemptRecord(local.key()) != null) {
             return false;
         }
+        relay.requestRecord(local);
         BorderRecord record = BorderRecord.newBuilder()
                 .setAttempt(local.key())
                 .addAllOffers(signal.getOffersList())

@@ -45,12 +45,14 @@ public final class RollbackGuard implements SignalFilter {
     private final SessionTable sessions;
     private final StartupGate gate;
     private final PositionExchange positions;
+    private final PositionBarrier positionBarrier;
     private final RecoveryGossip gossip;
     private final DomainRecovery recovery;
     private final ScanResponder scanResponder;
     private final DepositKeeper depositKeeper;
     private final DepositSender depositSender;
     private final CommitTracer tracer;
+    private final CommitRelay relay;
     private final SiblingSearch siblings;
     private final CallGuard calls;
     private final RollbackDetector detector;
@@ -106,13 +108,15 @@ public final class RollbackGuard implements SignalFilter {
         NeighbourDirectory neighbours = new NeighbourDirectory(state, log, sessions);
         gate = new StartupGate(log, scheduler, channel, sessions, neighbours);
         positions = new PositionExchange(state, log, scheduler, channel, sessions);
+        positionBarrier = new PositionBarrier(state, scheduler, positions, sessions);
         gossip = new RecoveryGossip(state, scheduler, channel, recoveredDomainListener);
         recovery = new DomainRecovery(
                 state, reader, channel, records, adopter, deposits, neighbours, gate, this::onRecoveryProgress);
         scanResponder = new ScanResponder(state, reader, channel, records, recovery::getDepth);
         tracer = new CommitTracer(state, log, reader, channel, records, participant, this::onUncommittedAttempt);
+        relay = new CommitRelay(log, channel, records, recovery, tracer);
         siblings = new SiblingSearch(reader, channel, records, groups);
-        calls = new CallGuard(state, log, gate, recovery);
+        calls = new CallGuard(state, log, gate, neighbours, recovery);
         detector = new RollbackDetector(
                 state,
                 channel,
@@ -125,7 +129,8 @@ public final class RollbackGuard implements SignalFilter {
                 depositKeeper,
                 this::resumeReservations,
                 rollbackListener);
-        filter = new RecoverySignalFilter(records, adopter, recovery, detector, calls, tracer, siblings, sessions);
+        filter = new RecoverySignalFilter(
+                records, adopter, recovery, detector, calls, tracer, relay, siblings, sessions);
         announcedProgress = describeProgress();
     }
 
@@ -143,6 +148,10 @@ public final class RollbackGuard implements SignalFilter {
 
     public DepositProgress getDepositProgress() {
         return depositSender;
+    }
+
+    public PositionBarrier getPositionBarrier() {
+        return positionBarrier;
     }
 
     public Coordinator getCoordinator() {
@@ -195,6 +204,7 @@ public final class RollbackGuard implements SignalFilter {
 
     public void onNeighbourDisconnected(String neighbourId) {
         sessions.setConnected(neighbourId, false);
+        positionBarrier.releaseWaiters();
         depositSender.resetTransfer(neighbourId);
         detector.openGateIfVouched();
     }
@@ -219,7 +229,11 @@ public final class RollbackGuard implements SignalFilter {
                 scanResponder.onRequest(neighbourId, message.getScanRequest());
             }
             case SCAN_PAGE -> recovery.onPage(neighbourId, message.getScanPage());
-            case SIGNED_POSITION -> positions.storePosition(neighbourId, message.getSignedPosition());
+            case SIGNED_POSITION ->
+                positions.storePosition(neighbourId, message.getSignedPosition(), message.getPositionId());
+            case STORED_POSITION_ID -> positionBarrier.onAcknowledgement(message.getStoredPositionId());
+            case COMMIT_QUERY -> relay.onQuery(neighbourId, message.getCommitQuery());
+            case COMMIT_ANSWER -> relay.onRecord(neighbourId, message.getCommitAnswer());
             case RECOVERED_ORIGINS ->
                 message.getRecoveredOrigins().getRecoveryIdsMap().forEach(gossip::addRecovery);
             case TRACE -> tracer.onTrace(neighbourId, message.getTrace());

@@ -2,14 +2,14 @@ package io.bwbroker.core.signalling;
 
 import static io.bwbroker.core.signalling.SignalSender.createSignal;
 
-import io.bwbroker.proto.Hold;
-import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
 import java.util.Comparator;
@@ -64,7 +64,10 @@ record WrittenOffCommits(DomainState state, LeaderLog log, SignalSender sender) 
         return writeOff != null
                         || local.isLast()
                         || sender.isConnected(downstreamId)
-                        || state.getConfig().getTopology().getNeighbours(local.getDomain()).contains(downstreamId)
+                        || state.getConfig()
+                                .getTopology()
+                                .getNeighbours(local.getDomain())
+                                .contains(downstreamId)
                 ? writeOff
                 : Disruption.newBuilder()
                         .setDomain(local.getDomain())

@@ -2,7 +2,6 @@ package io.bwbroker.simulation.check;
 
 import static com.google.common.base.Verify.verify;
 
-import io.bwbroker.proto.StateHeader;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.bwbroker.core.api.DomainView;
@@ -17,6 +16,7 @@ import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.StateHeader;
 import io.bwbroker.simulation.federation.CommittedLog.Write;
 import io.bwbroker.simulation.federation.Federation;
 import io.bwbroker.simulation.federation.Observer;
@@ -121,7 +121,8 @@ public final class RecoveryChecker implements Observer {
     public void checkHoldsEnd() {
         federation.getScheduler().runForMs(CheckedFederation.HOLD_RELEASE_TIMEOUT_MS);
         for (SimulatedDomain domain : federation.listDomains()) {
-            for (DomainView.HoldStatus hold : domain.getLeader().getBroker().getLocalView().listHolds()) {
+            for (DomainView.HoldStatus hold :
+                    domain.getLeader().getBroker().getLocalView().listHolds()) {
                 verify(hold.ageMs() <= CheckedFederation.HOLD_RELEASE_TIMEOUT_MS, "%s keeps %s", domain.getId(), hold);
             }
         }
@@ -146,8 +147,9 @@ public final class RecoveryChecker implements Observer {
                     domain.getId());
         }
         // An origin may start a reroute at any time, so all ledgers are read at one instant without one.
-        federation.getScheduler().runUntil(
-                () -> federation.listDomains().stream().allMatch(RecoveryChecker::isIdle), 1_000);
+        federation
+                .getScheduler()
+                .runUntil(() -> federation.listDomains().stream().allMatch(RecoveryChecker::isIdle), 1_000);
         for (SimulatedDomain domain : federation.listDomains()) {
             loadRows(domain.getLeader().getDiskStore(), model.getDomain(domain.getId()));
             new History(domain.getLeader().getDiskStore())
@@ -177,8 +179,15 @@ public final class RecoveryChecker implements Observer {
 
     private static boolean isIdle(SimulatedDomain domain) {
         return domain.getLeader().getBroker().getLocalView().getOpenReservationCount() == 0
-                && new History(domain.getLeader().getDiskStore()).listRows(Table.HEADER, StateHeader.parser()).getFirst().getRecordCount()
-                        == domain.getLeader().getBroker().getLocalView().getCounts().getRecordCount();
+                && new History(domain.getLeader().getDiskStore())
+                                .listRows(Table.HEADER, StateHeader.parser())
+                                .getFirst()
+                                .getRecordCount()
+                        == domain.getLeader()
+                                .getBroker()
+                                .getLocalView()
+                                .getCounts()
+                                .getRecordCount();
     }
 
     private ClientCall<Reservation> callForReservation(

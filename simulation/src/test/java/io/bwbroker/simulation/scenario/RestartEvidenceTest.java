@@ -223,6 +223,21 @@ class RestartEvidenceTest {
     }
 
     @Test
+    void deadNeighbourPreventsNoCutOfOtherLinks() {
+        scenario.stop("d2");
+        scenario.restore("d1", scenario.createSnapshot("d1"));
+        scenario.start("d1");
+        scenario.runForMs(5_000);
+
+        setCapacity("d1", "l0", 2_000);
+        setCapacity("d1", FederationSpec.getSource("d1"), 10_000);
+        scenario.await(scenario.checker.resume("d1", /* force= */ true)).getValue();
+
+        assertThat(reserve("d1", "west", "d0", 8_000).getValue().getRefusal().getLink())
+                .isEqualTo("l0");
+    }
+
+    @Test
     void recoveringDomainRejectsRemovalOfCapacity() {
         Snapshot backup = scenario.createSnapshot("d2");
         scenario.reserve("final", 8_000);
