@@ -7,6 +7,9 @@
 **Fix.** `CallGuard.checkConfigChange` answers 503 to the removal of a link, site or neighbour, a capacity cut and a maintenance window while the domain may lack a record.
 After `carrier resume --force` only the removal of a link or site still waits, until the missing neighbours are recovered, written off or removed.
 
-**Cost.** The operator repeats such lost changes only in `awaiting_resume`.
+**Wrong guess.** A cut first waited for every neighbour. A model reviewer showed that beside a dead one it was then possible only after the forced resume, which sold the old capacity.
+A cut is reversible, so it now waits only for the neighbours that can use the link.
 
-**Test.** `RestartEvidenceTest.recoveringDomainRejectsRemovalOfCapacity`.
+**Cost.** The operator repeats a lost removal only in `awaiting_resume`.
+
+**Tests.** `RestartEvidenceTest.recoveringDomainRejectsRemovalOfCapacity` and `deadNeighbourPreventsNoCutOfOtherLinks`.

@@ -1,0 +1,14 @@
+# recovery-9: holds waited for a transit domain's scan
+
+**Found by** a model tester of restores. With 300,000 feeds, a hold beyond the restored domain stayed for 34 to 39 s. The random simulation later found a deadlock: if the record was deferred, the scan waited for that hold in turn.
+
+**Cause.** `RecoverySignalFilter` dropped the `COMMIT` of an attempt until the scan had adopted it.
+
+**Fix.** `CommitRelay` asks upstream for that one record, verifies its own vote in it, and forwards `COMMIT` with a new receipt. It passes the record on, since the next domain may be recovering too.
+
+**Options.** Forwarding without the record would seal a receipt that lacks a replacement's context, so a scan of the downstream neighbour would return it as a new reservation. The receipts that a scan sealed had that fault, and now have the context too.
+
+**Cost.** Two border messages. Beside an upstream neighbour on an earlier release the hold still waits. So does the hold of a replacement that the restored domain's own backup contains.
+
+**Tests.** `RecoveryProgressTest.holdBeyondRestoredTransitDomainsWaitsForNoScan`. `RandomRollbackTest` now checks the holds 10 s after the last fault, and the chaos scenarios from the restored domain's election.
+`RecoveryChecker` read the ledgers a second apart, and so reported a reroute that began in between as lost. It now reads them at one instant.
