@@ -22,6 +22,9 @@ public interface DomainView {
     /** Returns the domain's Unix time: that of a majority of its clocks where known. */
     long getTimeMs();
 
+    /** Returns the time after which an allocation must end to be listed. Clocks that have stepped ahead do not affect it. */
+    long getListingTimeS();
+
     /** Returns the same instance until the configuration changes. It is empty until the first leader has logged it. */
     DomainConfig getConfig();
 

@@ -73,6 +73,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     private record Leadership(
             LeaderLog log,
             Scheduler scheduler,
+            ClockGuard clockGuard,
             PendingCalls calls,
             RollbackGuard recovery,
             CallGuard guard,
@@ -229,6 +230,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         leadership = new Leadership(
                 log,
                 scheduler,
+                clockGuard,
                 new PendingCalls(log, scheduler, recovery.getDepositProgress()),
                 recovery,
                 guard,
@@ -535,7 +537,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public DomainView getLocalView() {
-        return new StateView(state, environment);
+        return new StateView(state, environment, leadership == null ? null : leadership.clockGuard);
     }
 
     /** A feed is not whole while a recovery may still return some of its reservations. */

@@ -14,8 +14,16 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Answers queries about the in-memory state. */
-public record StateView(DomainState state, BrokerEnvironment environment) implements DomainView {
+/** Answers queries about the in-memory state. Only a leader has {@code clockGuard}. */
+public record StateView(
+        DomainState state,
+        BrokerEnvironment environment,
+        @Nullable ClockGuard clockGuard) implements DomainView {
+    @Override
+    public long getListingTimeS() {
+        return clockGuard == null ? getTimeMs() / 1000 : clockGuard.getListingTimeS();
+    }
+
     @Override
     public long getTimeMs() {
         return environment.getDomainTimeMs();
@@ -28,7 +36,7 @@ public record StateView(DomainState state, BrokerEnvironment environment) implem
 
     @Override
     public List<LinkLoad> listLinks() {
-        long nowS = getTimeMs() / 1000;
+        long nowS = getListingTimeS();
         List<LinkLoad> loads = new ArrayList<>();
         state.getLinks()
                 .getCalendars()

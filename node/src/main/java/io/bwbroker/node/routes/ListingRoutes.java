@@ -211,12 +211,11 @@ public final class ListingRoutes {
             FieldWriter<T> writer) {
         long limit = parseLimit(call);
         call.<Long>callBrokerInline(
-                callback -> broker.read(DomainView::getTimeMs, callback),
-                nowMs -> listings.streamSnapshot(
+                callback -> broker.read(DomainView::getListingTimeS, callback),
+                nowS -> listings.streamSnapshot(
                         call,
                         Listings.NDJSON,
-                        history ->
-                                new LineSource<>(createCursor.apply(history, nowMs / 1_000), filter, writer, limit)));
+                        history -> new LineSource<>(createCursor.apply(history, nowS), filter, writer, limit)));
     }
 
     private static long parseLimit(ApiCall call) {

@@ -3,6 +3,7 @@ package io.bwbroker.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.DomainView.LinkLoad;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.ConfigChange;
@@ -216,6 +217,21 @@ class ClockTest {
         scenario.runForMs(10_000);
 
         assertThat(lowerCapacity(scenario)).asString().contains(clocksStep ? "CONFLICT" : "Success");
+    }
+
+    @Test
+    void clocksThatHaveSteppedAheadHideNoLiveLoad() {
+        Scenario scenario = Scenario.startChain();
+        long endS = scenario.reserve("r", 6_000).getValue().getEndS();
+        scenario.setClockOffsetMs("d1", SIX_DAYS_MS);
+
+        for (int count = 0; count < 2; count++) {
+            scenario.runForMs(PRUNING_MS);
+            DomainView view = scenario.getLeader("d1").getBroker().getLocalView();
+            assertThat(view.listLinks()).contains(new LinkLoad("l0", 10_000, 6_000, 6_000));
+            assertThat(view.getListingTimeS()).isLessThan(endS);
+            scenario.failOver("d1");
+        }
     }
 
     private static Reply<DomainConfig> lowerCapacity(Scenario scenario) {
