@@ -4,7 +4,7 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 
 | Area | Lead |
 | --- | --- |
-| Feeds | Two working, diverse backups read `unprotected`. One `ok` feed's last event was `unprotected`. Tightened admission rules refuse reroutes of booked feeds. |
+| Feeds | One `ok` feed's last event was `unprotected`. Tightened admission rules refuse reroutes of booked feeds. |
 | Restores | A run of mixed calls with restores and rollbacks failed 22 checks, of which only a few were traced, to known losses. A restore shifts a feed's `created_at` by seconds, and `changed_by` can name an older change. |
 | Restores | An old copy of a carrier's directory would publish a retired CA again. A neighbour that is imported after `resume` is scanned while the domain serves. |
 | Notices | With eight outage notices for stuck commits, withdrawals and write-off notices may be lost. |

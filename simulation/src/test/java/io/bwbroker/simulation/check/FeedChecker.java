@@ -259,10 +259,10 @@ final class FeedChecker {
                 return Feed.Health.IMPAIRED;
             }
             isProtected &= working.stream()
-                    .filter(Reservations::isPrimary)
-                    .anyMatch(primary -> working.stream()
-                            .anyMatch(backup ->
-                                    !Reservations.isPrimary(backup) && RequestChecker.areDiverse(primary, backup)));
+                    .anyMatch(other -> working.stream()
+                            .anyMatch(backup -> !Reservations.isPrimary(backup)
+                                    && !backup.equals(other)
+                                    && RequestChecker.areDiverse(other, backup)));
         }
         return isProtected || intent.getBackupsCount() == 0 ? Feed.Health.OK : Feed.Health.UNPROTECTED;
     }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.proto.Event;
+import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Path;
@@ -63,6 +64,18 @@ class FeedRequestTest {
     }
 
     @Test
+    void twoDiverseBackupsProtectAFeedWithoutItsPrimary() {
+        FeedScenario wide = new FeedScenario(3, true);
+        wide.reserve("feed", createRequest().setPath(createPath("a")));
+        wide.reserve("second", createRequest().setDiverseFrom("feed").setPath(createPath("b")));
+        wide.reserve("third", createRequest().setDiverseFrom("feed").setPath(createPath("c")));
+
+        wide.terminateReservation("z", "feed");
+
+        assertThat(wide.getHealth()).isEqualTo(Feed.Health.OK);
+    }
+
+    @Test
     void backupInheritsNoReservedLabelThatWasReplaced() {
         feeds.reserve("feed", createRequest().putLabels("book.schedule", "season"));
         feeds.revise(FeedRevision.newBuilder()
@@ -103,8 +116,11 @@ class FeedRequestTest {
     }
 
     private void reserveOnFixedPath() {
-        feeds.reserve(
-                "feed", createRequest().setPath(Path.newBuilder().addLinks("a").addLinks("az")));
+        feeds.reserve("feed", createRequest().setPath(createPath("a")));
+    }
+
+    private static Path.Builder createPath(String carrierId) {
+        return Path.newBuilder().addLinks(carrierId).addLinks(carrierId + "z");
     }
 
     private GroupStatus putGroup(

@@ -152,6 +152,16 @@ class NamedPartTest {
     }
 
     @Test
+    void releaseOfDelayedExtraTimeKeepsAMatchThatAReplacementHasLengthened() {
+        reserveDelayedMatch(false, 1_800);
+        feeds.reserve("longer", createReplacement("feed").setDurationS(4_500));
+
+        feeds.awaitReply(feeds.scenario.release("extra")).getValue();
+
+        assertThat(feeds.getFeed().getIntent().getEndS()).isEqualTo(START_S + 1_800 + 4_500);
+    }
+
+    @Test
     void extensionTakesTheFeedIdAfterADelayHasReleasedTheFirstReservation() {
         reserveDelayedMatch(false, 3_600);
 

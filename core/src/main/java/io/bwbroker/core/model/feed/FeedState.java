@@ -1,5 +1,6 @@
 package io.bwbroker.core.model.feed;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -243,18 +244,26 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
         for (Reservation carrier : carriers) {
             RangeSet<Long> workingTime = getWorkingTime(carrier);
             carriedTime.addAll(workingTime);
-            (Reservations.isPrimary(carrier) ? primaryTimes : backupTimes)
-                    .computeIfAbsent(Reservations.getRoute(carrier), _ -> TreeRangeSet.create())
-                    .addAll(workingTime);
+            RangeSet<Long> routeTime = (Reservations.isPrimary(carrier) ? primaryTimes : backupTimes)
+                    .computeIfAbsent(Reservations.getRoute(carrier), _ -> TreeRangeSet.create());
+            if (!Reservations.isPrimary(carrier) && carrier.getPathCount() == 0) {
+                // Two backups within the origin share no inter-domain link.
+                workingTime.asRanges().forEach(range -> protectedTime.addAll(routeTime.subRangeSet(range)));
+            }
+            routeTime.addAll(workingTime);
         }
-        primaryTimes.forEach((primaryRoute, primaryTime) -> {
-            Exclusions exclusions = Exclusions.NONE.withRoute(primaryRoute);
-            backupTimes.forEach((backupRoute, backupTime) -> {
-                if (exclusions.allowsRoute(backupRoute)) {
-                    primaryTime.asRanges().forEach(range -> protectedTime.addAll(backupTime.subRangeSet(range)));
-                }
+        for (Map<Route, RangeSet<Long>> timesByRoute : List.of(
+                primaryTimes,
+                Maps.filterKeys(backupTimes, route -> !route.links().isEmpty()))) {
+            timesByRoute.forEach((route, time) -> {
+                Exclusions exclusions = Exclusions.NONE.withRoute(route);
+                backupTimes.forEach((backupRoute, backupTime) -> {
+                    if (exclusions.allowsRoute(backupRoute)) {
+                        time.asRanges().forEach(range -> protectedTime.addAll(backupTime.subRangeSet(range)));
+                    }
+                });
             });
-        });
+        }
         Range<Long> remaining = Range.closedOpen(
                 Math.max(nowS, getIntent().getStartS()), getIntent().getEndS());
         if (!carriedTime.encloses(remaining)) {
