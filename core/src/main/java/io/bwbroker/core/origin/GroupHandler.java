@@ -202,7 +202,8 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
                             + (submission.revisions.isEmpty() ? "reservations" : "parameters"));
         }
         boolean complete = existing.size() == submission.requests.size()
-                && stored.getChangesCount() == submission.revisions.size();
+                && stored.getChangesCount() == submission.revisions.size()
+                && listMembers(stored).size() == stored.getRequestIdsCount();
         return complete || listMembers(stored).stream().anyMatch(Reservation::getNeverConfirmed) ? stored : null;
     }
 

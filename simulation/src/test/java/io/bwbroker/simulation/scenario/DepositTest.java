@@ -121,6 +121,25 @@ class DepositTest {
     }
 
     @Test
+    void retryOfARevisionWaitsForTheNeighbourThatHasItsMember() {
+        deposits.reserve("feed", createRequest("z", 1_000).setPath(createPath("a")));
+        Snapshot backup = scenario.createSnapshot("d0");
+        FeedRevision.Builder revision = FeedRevision.newBuilder().setBackup(true);
+        long expectedMicros =
+                deposits.reviseFeed("feed", "protect", revision).getValue().getCostMicros();
+        scenario.stop("b");
+        restoreOriginWithForce(backup);
+
+        assertThat(RestoreTest.getFailureKind(deposits.reviseFeed("feed", "protect", revision)))
+                .isEqualTo(Reply.Kind.UNAVAILABLE);
+
+        scenario.start("b");
+        scenario.runForMs(10_000);
+        assertThat(deposits.reviseFeed("feed", "protect", revision).getValue().getCostMicros())
+                .isEqualTo(expectedMicros);
+    }
+
+    @Test
     void replacementWithinTheOriginKeepsItsOutcome() {
         deposits.reserve("feed", createRequest("z", 1_000));
         Snapshot backup = scenario.createSnapshot("d0");
