@@ -371,6 +371,13 @@ final class Feeds {
                 ? createRecord(editor.addOutage(outage).getState(), cause.build())
                         .setImpairment(true)
                 : createRecord(editor.getState(), cause.setCause("outage_ended").build());
+        if (record.getFeed().getEventsCount() == 0
+                && record.getFeed()
+                        .getFeed()
+                        .equals(findRow(impaired.getCustomer(), Reservations.getFeedId(impaired)))) {
+            // An outage changes the row only for the first reservations of a large feed.
+            record.getFeedBuilder().clearFeed();
+        }
         return record.clearRelatedReservations().setReservation(impaired);
     }
 

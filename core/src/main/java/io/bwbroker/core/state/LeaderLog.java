@@ -43,6 +43,9 @@ public final class LeaderLog {
     /** Bulk work yields the state thread once it has appended this much. Each record of a large feed rewrites its row. */
     public static final int MAX_BATCH_BYTES = 512 << 10;
 
+    /** Or after this time, because a small record can follow from the evaluation of a large feed. */
+    static final long MAX_BATCH_MS = 20;
+
     private static final int TARGET_ENTRY_BYTES = 256 << 10;
     private static final long MAX_BACKLOG_BYTES = 8 << 20;
 

@@ -165,7 +165,7 @@ record RecordApplier(
         for (int i = 0; i < record.getRelatedReservationsCount(); i++) {
             openReservations.put(record.getRelatedReservations(i), false, transaction);
         }
-        if (record.hasFeed()) {
+        if (record.getFeed().hasFeed()) {
             applyFeed(record.getFeed(), transaction);
         }
     }

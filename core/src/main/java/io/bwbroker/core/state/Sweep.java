@@ -130,9 +130,13 @@ public final class Sweep<T> {
     private void visitRows(Iterator<T> rows, @Nullable ByteString nextCursor) {
         LeaderLog log = reader.log();
         long maxAppendedBytes = log.getAppendedBytes() + LeaderLog.MAX_BATCH_BYTES;
+        long deadlineMs = reader.scheduler().getMonotonicMs() + LeaderLog.MAX_BATCH_MS;
         getOutbox().trackEntries(this, () -> {
             while (!cancelled && rows.hasNext() && log.getAppendedBytes() < maxAppendedBytes) {
                 visitor.accept(rows.next());
+                if (reader.scheduler().getMonotonicMs() >= deadlineMs) {
+                    break;
+                }
             }
         });
         if (!cancelled && rows.hasNext()) {

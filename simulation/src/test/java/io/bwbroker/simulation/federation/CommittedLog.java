@@ -30,6 +30,10 @@ public final class CommittedLog {
         return entries.size();
     }
 
+    public long sumEntryBytes() {
+        return entries.stream().mapToLong(entry -> entry.content().length).sum();
+    }
+
     /** Forgets the entries from {@code index} on, as a domain does that loses all of its disks. */
     void truncate(int index) {
         entries.subList(index, entries.size()).clear();

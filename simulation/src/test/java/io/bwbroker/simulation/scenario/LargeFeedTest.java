@@ -7,13 +7,16 @@ import com.google.common.collect.Lists;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.state.Sweep;
+import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Extension;
+import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.simulation.check.ClientCall;
+import io.bwbroker.simulation.federation.CommittedLog;
 import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -112,6 +115,21 @@ class LargeFeedTest {
                 .hasSize(256)
                 .allMatch(Reservations::isSettled);
         assertThat(feeds.getFeed().getState(feeds.getNowS())).isEqualTo("ended");
+    }
+
+    @Test
+    void outageDoesNotRewriteTheFeedForEachReservation() {
+        feeds.reserve("feed", createRequest());
+        addBackups(255).getValue();
+        CommittedLog log = scenario.federation.getDomain("d0").getCommittedLog();
+        long startBytes = log.sumEntryBytes();
+
+        declareAccessOutage("power", FeedScenario.START_S, FeedScenario.START_S + 60);
+        scenario.runForMs(5_000);
+
+        assertThat(feeds.listEvents(Event.Type.IMPAIRED)).hasSize(256);
+        assertThat(feeds.getFeed().feed().getReportedHealth()).isEqualTo(Feed.Health.IMPAIRED);
+        assertThat(log.sumEntryBytes() - startBytes).isLessThan(256 * 2_048);
     }
 
     @Test
