@@ -28,4 +28,4 @@ class LargeListingTest(ClusterTestCase):
         with ThreadPoolExecutor(CALL_COUNT) as executor:
             for path in ("/v1/reservations", "/v1/feeds"):
                 statuses = set(executor.map(read_status, [path] * CALL_COUNT))
-                self.assertEqual(statuses - {429}, {200})
+                self.assertEqual(statuses - {429}, {200}, path)

@@ -1,5 +1,6 @@
 """The syntax of requests, request IDs, tokens and HTTP."""
 
+import itertools
 import json
 import socket
 import ssl
@@ -228,9 +229,10 @@ class RequestTest(ClusterTestCase):
         body = json.dumps(self.create_body(mbps=1)).encode()
         with context.wrap_socket(socket.create_connection(address, 30), server_hostname=address[0]) as connection:
             connection.sendall(flood.PREFACE)
-            # The origin may shed the end of a large burst, and a cancelled stream would not show that 429.
-            for first_stream_id in range(1, 500, 50):
-                stream_ids = range(first_stream_id, first_stream_id + 50, 2)
+            unused_ids = itertools.count(1, 2)
+            # A cold origin may shed the end of a large burst, and a cancelled stream would not show that 429.
+            for batch_size in [25] * 6 + [100]:
+                stream_ids = list(itertools.islice(unused_ids, batch_size))
                 with pause_nodes(self.cluster.list_nodes("c")):
                     for stream_id in stream_ids:
                         path = f"/v1/reservations/cancelled-{stream_id}"

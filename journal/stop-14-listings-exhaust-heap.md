@@ -8,6 +8,8 @@
 
 **Fix.** The cache keeps only the IDs and times that the derived lists need. One caller's chunks are encoded in turn, and only while less than 8 MiB of them is unsent.
 
+The first version still failed for feeds, because a listing that waited for its turn retained its last chunk.
+
 **Cost.** A customer's unread listing of large feeds delays that customer's other listings until its write timeout.
 
 **Test.** `acceptance/test_large_listings.py`, in which the node exited before the fix.

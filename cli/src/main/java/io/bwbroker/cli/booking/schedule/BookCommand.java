@@ -158,7 +158,7 @@ public final class BookCommand implements Callable<Integer> {
     private Schedule fetchSchedule(Set<String> rowIds, FederationClient federation, BookedFeeds booked) {
         var ownResults = new EarlierResults(file.resolveSibling(getFileStem() + ".results.csv"), rowIds, federation);
         var earlierResults = resultsFile == null ? ownResults : new EarlierResults(resultsFile, rowIds, federation);
-        return new ScheduleFinder(getFileStem(), rowIds, booked, ownResults, federation)
+        return new ScheduleFinder(getFileStem(), sheetName, rowIds, booked, ownResults, federation)
                 .fetchSchedule(scheduleName, sync, earlierResults);
     }
 

@@ -49,16 +49,17 @@ final class LabelColumns {
         }
     }
 
-    /** Throws if a column that is not UTF-8 is a label of one of {@code feeds}. A sync would take it for deleted, and remove it from all. */
+    /** Throws if a column with an invalid value is a label of one of {@code feeds}. A sync would take it for deleted, and remove it from all. */
     static void checkBookedLabels(Table table, List<Feed> feeds) {
         List<String> headings = table.header().getRow().cells();
         for (String heading : headings) {
             String name = Labels.normalizeName(heading);
             int index = headings.indexOf(heading);
-            if (table.rows().stream().anyMatch(row -> row.getCell(index).contains("\uFFFD"))
+            if (table.rows().stream().anyMatch(row -> !isValidValue(getValue(row, index)))
                     && feeds.stream().anyMatch(feed -> feed.labels().containsKey(name))) {
                 throw new CommandException("nothing was changed, because the column of the label " + name
-                        + " has text that is not UTF-8; save the file as CSV UTF-8 or .xlsx");
+                        + " has a cell of over " + MAX_VALUE_BYTES
+                        + " bytes, or text that is not UTF-8; shorten it, or save the file as CSV UTF-8 or .xlsx");
             }
         }
     }

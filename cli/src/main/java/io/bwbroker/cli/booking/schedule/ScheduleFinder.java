@@ -31,6 +31,9 @@ final class ScheduleFinder {
     private final BookedFeeds booked;
     private final FederationClient federation;
     private final String fileHash;
+    /** The worksheets of a workbook share its name and its results file, so neither shows which of them had a row. */
+    private final boolean sheetSelected;
+
     private final String prefix;
     private final String legacyPrefix;
     /** Whether {@code legacyPrefix} has every letter and digit of the file name, so that no excerpt can share it. */
@@ -41,6 +44,7 @@ final class ScheduleFinder {
     /** {@code ownResults} are those in the file's default results file. Several files may share that of {@code --results}. */
     ScheduleFinder(
             String fileStem,
+            @Nullable String sheetName,
             Set<String> rowIds,
             BookedFeeds booked,
             EarlierResults ownResults,
@@ -52,9 +56,11 @@ final class ScheduleFinder {
                 .toLowerCase(Locale.ROOT)
                 .replace(' ', '_');
         String stem = Ascii.truncate(Labels.normalizeName(fileStem), MAX_STEM_LENGTH, "");
-        this.fileHash = computeShortHash(exactStem);
+        this.fileHash =
+                computeShortHash(sheetName == null ? exactStem : exactStem + "/" + sheetName.toLowerCase(Locale.ROOT));
+        this.sheetSelected = sheetName != null;
         // The hash keeps two files apart whose names differ only in what stem has lost. Earlier releases had none.
-        this.prefix = stem + (stem.equals(exactStem) ? "" : "+" + fileHash) + "@";
+        this.prefix = stem + (stem.equals(exactStem) ? "" : "+" + computeShortHash(exactStem)) + "@";
         this.legacyPrefix = stem + "@";
         this.legacyPrefixComplete = countAlphanumerics(stem) == countAlphanumerics(exactStem);
         this.formerFeedKeys = Suppliers.memoize(() -> ownResults.fetchDeletedFeeds().stream()
@@ -107,6 +113,9 @@ final class ScheduleFinder {
     /** Returns whether the file has had the row of {@code feed}, which is of the schedule {@code name}. */
     private boolean wasInFile(Feed feed, String name) {
         String addedBy = RowLabel.getLineage(feed.mergeLabels()).fileHash();
+        if (sheetSelected) {
+            return addedBy.equals(fileHash);
+        }
         return (addedBy.isEmpty() ? hasOwnPrefix(name) : addedBy.equals(fileHash))
                 || (name.startsWith(addedBy.isEmpty() ? legacyPrefix : prefix)
                         && formerFeedKeys.get().contains(BookedFeeds.createKey(feed)));

@@ -7,6 +7,7 @@ import static java.time.temporal.ChronoUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import io.bwbroker.cli.support.Poller;
 import io.bwbroker.client.BrokerClient;
@@ -15,6 +16,7 @@ import io.bwbroker.client.FeedRevision;
 import io.bwbroker.client.RejectedException;
 import io.bwbroker.client.ReservationRequest;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Scanner;
 import java.util.stream.IntStream;
+import org.dhatim.fastexcel.Workbook;
+import org.dhatim.fastexcel.Worksheet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -639,6 +643,46 @@ class SyncIT extends SyncFixture {
             assertThat(runCommand(0, "reserve readded-small --replaces readded:backup --gbps 4"))
                     .contains("confirmed");
         }
+    }
+
+    @Test
+    void removesNoLabelBecauseOneCellIsTooLong() throws Exception {
+        runSync(0, "", createRow("long-1"), createRow("long-2"));
+
+        assertThat(runSync(2, "", createRow("long-1"), createRow("long-2") + "x".repeat(256)))
+                .contains("256 bytes");
+
+        assertThat(getFeed("long-1").labels()).containsEntry("match", "m1");
+    }
+
+    @Test
+    void releasesNothingFromAnExcerptOnAnotherWorksheet() throws Exception {
+        Path file = writeWorkbook(Map.of("Season", List.of("tab-1", "tab-2"), "Saturday", List.of("tab-1")));
+        runCommand(0, "book " + file + " --sheet Season");
+
+        runCommand(0, "book " + file + " --sheet Saturday --sync --yes");
+        assertThat(listFeeds("tab-2")).hasSize(1);
+
+        runCommand(0, "book " + writeWorkbook(Map.of("Season", List.of("tab-1"))) + " --sheet Season --sync --yes");
+        assertThat(listFeeds("tab-2")).isEmpty();
+    }
+
+    private Path writeWorkbook(Map<String, List<String>> idsBySheet) throws IOException {
+        Path file = directory.resolve("workbook.xlsx");
+        try (OutputStream output = Files.newOutputStream(file);
+                Workbook workbook = new Workbook(output, "test", "1.0")) {
+            idsBySheet.forEach((name, ids) -> {
+                Worksheet sheet = workbook.newWorksheet(name);
+                for (int rowIndex = 0; rowIndex <= ids.size(); rowIndex++) {
+                    List<String> cells =
+                            Splitter.on(',').splitToList(rowIndex == 0 ? HEADER : createRow(ids.get(rowIndex - 1)));
+                    for (int columnIndex = 0; columnIndex < cells.size(); columnIndex++) {
+                        sheet.value(rowIndex, columnIndex, cells.get(columnIndex));
+                    }
+                }
+            });
+        }
+        return file;
     }
 
     private void assertLegs(String id, String start, String end, String... roles) {

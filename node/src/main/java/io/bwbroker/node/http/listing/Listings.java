@@ -3,7 +3,6 @@ package io.bwbroker.node.http.listing;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.node.http.ApiCall;
 import io.bwbroker.node.http.transport.ApiLimits;
@@ -14,6 +13,7 @@ import io.bwbroker.proto.Credential;
 import io.bwbroker.raft.storage.ReplicaStore;
 import io.bwbroker.raft.storage.StoreSnapshot;
 import io.netty.channel.EventLoop;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -40,6 +40,18 @@ public final class Listings {
     private static final int MAX_UNSENT_BYTES = 8 << 20;
 
     private record Chunk(byte[] data, boolean last) {}
+
+    private static final class ChunkBuffer extends ByteArrayOutputStream {
+        /** Unlike {@link #reset}, it frees the space that a large document has needed. */
+        byte[] removeBytes() {
+            byte[] bytes = toByteArray();
+            reset();
+            if (buf.length > 2 * CHUNK_BYTES) {
+                buf = new byte[CHUNK_BYTES];
+            }
+            return bytes;
+        }
+    }
 
     private final ReplicaStore store;
     private final EventLoop stateLoop;
@@ -112,10 +124,12 @@ public final class Listings {
         private final CharSequence contentType;
         private final ChunkSource source;
         private final @Nullable StoreSnapshot snapshot;
-        private final ByteString.Output buffer = ByteString.newOutput();
+        private final ChunkBuffer buffer = new ChunkBuffer();
         private int unsentBytes;
         private @Nullable JsonGenerator generator;
-        private CompletableFuture<Chunk> encoding = CompletableFuture.completedFuture(new Chunk(new byte[0], false));
+        /** Has no value, so that a listing which waits for its turn does not retain its last chunk. */
+        private CompletableFuture<?> encoding = CompletableFuture.allOf();
+
         private boolean streaming;
 
         Listing(ApiCall call, CharSequence contentType, ChunkSource source, @Nullable StoreSnapshot snapshot) {
@@ -146,14 +160,15 @@ public final class Listings {
         }
 
         private void startEncoding() {
-            encoding = CompletableFuture.supplyAsync(this::encodeChunk, worker)
+            CompletableFuture<Chunk> result = CompletableFuture.supplyAsync(this::encodeChunk, worker)
                     .whenCompleteAsync(
                             (chunk, _) -> {
                                 queue.busy = false;
                                 setUnsentBytes(chunk == null ? 0 : chunk.data().length);
                             },
                             stateLoop);
-            call.await(encoding, this::sendChunk);
+            encoding = CompletableFuture.allOf(result);
+            call.await(result, this::sendChunk);
         }
 
         private void setUnsentBytes(int byteCount) {
@@ -170,9 +185,7 @@ public final class Listings {
             try {
                 boolean last = !source.writeChunk(generator, () -> buffer.size() >= CHUNK_BYTES);
                 generator.flush();
-                Chunk chunk = new Chunk(buffer.toByteString().toByteArray(), last);
-                buffer.reset();
-                return chunk;
+                return new Chunk(buffer.removeBytes(), last);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
