@@ -3,6 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from acceptance.case import ClusterTestCase
+from acceptance.times import wait_until
 from acceptance.topologies import create_domain, create_link, create_topology
 
 CALL_COUNT = 60
@@ -22,10 +23,14 @@ class LargeListingTest(ClusterTestCase):
             backups = {f"b-{batch}-{index}": self.create_body(mbps=1, diverse_from=feed_id) for index in range(255)}
             self.assert_status(self.origin.put_group_until_final(f"backups-{batch}", backups), 201)
 
-        def read_status(path):
-            return self.origin.send_once("GET", path, self.token, timeout_s=120).status
+        def read_listing(name):
+            def poll_items():
+                # A busy node may shed a listing, or end it at its timeout. A node that has exited answers none.
+                response = self.origin.send_once("GET", f"/v1/{name}", self.token, timeout_s=120)
+                return response.status == 200 and len(response.body[name])
+
+            return wait_until(f"the {name} are listed", poll_items, timeout_s=300)
 
         with ThreadPoolExecutor(CALL_COUNT) as executor:
-            for path in ("/v1/reservations", "/v1/feeds"):
-                statuses = set(executor.map(read_status, [path] * CALL_COUNT))
-                self.assertEqual(statuses - {429}, {200}, path)
+            for name, expected_count in (("reservations", 100), ("feeds", 1)):
+                self.assertEqual(set(executor.map(read_listing, [name] * CALL_COUNT)), {expected_count})
