@@ -8,6 +8,7 @@ import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.signalling.OfferSigner;
 import io.bwbroker.core.signalling.ReceiptSealer;
 import io.bwbroker.core.signalling.SignalValidator;
+import io.bwbroker.core.signalling.Takeovers;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BorderRecord;
@@ -40,6 +41,7 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                     signer.signOffer(hold.getAttempt(), hold.getOffer(), attemptRecord.getDownstreamOffersList()));
             if (attemptRecord.hasReleasedAtS() && !attemptRecord.getCreditPending()) {
                 record.addAllReleaseTimesS(Billing.listReleaseTimesS(attemptRecord))
+                        .setTakeoverS(Takeovers.getAttestedTimeS(attemptRecord))
                         .addAllExtraCreditsMicros(attemptRecord.getExtraCreditsMicrosList())
                         .addAllDisruptions(attemptRecord.getDisruptionsList());
             }
@@ -148,11 +150,14 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
         List<Disruption> claims = List.of();
         for (ByteString sealed : releaseReceipts) {
             ReleaseReceipt release = sealer.openRelease(local.key(), sealed);
+            if (release.getCreditDeferred() && !timesS.isEmpty()) {
+                continue;
+            }
             // Only the receipt that freed the allocation states the cause.
             if (release.getReleaseTimesSCount() == 1) {
                 ownRelease = release;
             }
-            if (release.getReleaseTimesSCount() > timesS.size()) {
+            if (release.getReleaseTimesSCount() >= timesS.size()) {
                 timesS = new ArrayList<>(release.getReleaseTimesSList());
                 extraCreditsMicros = release.getExtraCreditsMicrosList();
                 claims = release.getClaimedDisruptionsList();
@@ -176,12 +181,15 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                                     .setAllocation(local.createAllocation())
                                     .setOffer(receipt.getOffer()))
                             .setReleasedAtS(timesS.getFirst())
+                            .setReplacementAttempt(ownRelease.getReplacementAttempt())
                             .addAllExtraCreditsMicros(extraCreditsMicros)
                             .addAllDisruptions(ownRelease.getDisruptionsList())
                             .build(),
                     Disruptions.filterReported(
                             record.getDisruptionsList(), local.attempt(), local.isOrigin() ? timesS.getFirst() : 0));
-            extraCreditsMicros = Billing.addDownstreamCredits(released, record.getExtraCreditsMicrosList())
+            extraCreditsMicros = Billing.addDownstreamCredits(
+                            Takeovers.applyAttestation(released, domainId, record.getTakeoverS()),
+                            record.getExtraCreditsMicrosList())
                     .getExtraCreditsMicrosList();
             if (local.isOrigin()) {
                 ownRelease = ownRelease.toBuilder()

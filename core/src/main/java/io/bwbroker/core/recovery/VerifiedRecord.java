@@ -78,6 +78,6 @@ record VerifiedRecord(
     }
 
     boolean isCredited() {
-        return releaseTimesS.size() > downstreamOffers.size();
+        return releaseTimesS.size() > downstreamOffers.size() && !ownRelease.getCreditDeferred();
     }
 }

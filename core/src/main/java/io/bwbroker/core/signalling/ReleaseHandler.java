@@ -110,8 +110,12 @@ record ReleaseHandler(
             disruptions.addAll(released.getOutageCopiesList());
         }
         Allocation allocation = released.getHold().getAllocation();
+        // An outage can follow the release within its second. The downstream domains may have credited without it by
+        // now.
+        boolean forwarded = released.getCreditPending() && !released.getCreditDeferred();
+        long maxDeclaredAtS = released.getReleasedAtS() - (forwarded ? 1 : 0);
         for (Outage outage : state.getConfig().getMessage().getOutagesList()) {
-            if (outage.getDeclaredAtS() <= released.getReleasedAtS() && Disruptions.isAffected(allocation, outage)) {
+            if (outage.getDeclaredAtS() <= maxDeclaredAtS && Disruptions.isAffected(allocation, outage)) {
                 Disruption own = Disruptions.boundStart(
                         Disruptions.createDisruption(local.getDomain(), outage),
                         outage.getDeclaredAtS() > 0 ? outage.getDeclaredAtS() : released.getReleasedAtS());
@@ -414,7 +418,8 @@ record ReleaseHandler(
                                     : clockGuard.boundEventTimeS(hold.getBillingTimeS()))
                     .setReplacementAttempt(hold.getAttempt())
                     .setReplacementVerified(true)
-                    .setCreditPending(true);
+                    .setCreditPending(true)
+                    .setCreditDeferred(!old.isOrigin());
             freeAllocation(
                     old, released, hold.getContext().getDisruptionsList(), List.of(), hold, LogRecord.newBuilder());
         }
@@ -577,14 +582,19 @@ record ReleaseHandler(
         if (replacement != null) {
             attemptRecord = Billing.addTakeoverCredit(attemptRecord, replacement.getAttempt());
         }
-        // The last domain's receipt proves its credit.
-        if (!pending || !local.isLast()) {
+        // The last domain's receipt proves its credit, unless it says otherwise.
+        if (!pending || !local.isLast() || (attemptRecord.getCreditDeferred() && replacement == null)) {
             ReleaseReceipt receipt = (local.isOrigin()
                             ? describeOriginCause(attemptRecord, replacement, record)
                             : describeCause(local, attemptRecord))
                     .setReplaced(replacement != null)
                     .addAllClaimedDisruptions(pending ? List.of() : listClaimedDisruptions(local, attemptRecord))
                     .addReleaseTimesS(attemptRecord.getReleasedAtS())
+                    .setCreditDeferred(pending && local.isLast())
+                    .setReplacementAttempt(
+                            Takeovers.awaitsAttestation(attemptRecord)
+                                    ? attemptRecord.getReplacementAttempt()
+                                    : ByteString.EMPTY)
                     .addAllExtraCreditsMicros(attemptRecord.getExtraCreditsMicrosList())
                     .build();
             attemptRecord = attemptRecord.toBuilder()

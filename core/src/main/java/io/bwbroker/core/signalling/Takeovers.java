@@ -17,6 +17,12 @@ public final class Takeovers {
         return released.getReplacementVerified() ? parseReplacement(released).getArrivalMs() / 1000 : 0;
     }
 
+    /** Returns whether an attestation would raise the credit of {@code released}. */
+    static boolean awaitsAttestation(AttemptRecord released) {
+        return !released.getReplacementVerified()
+                && parseReplacement(released).getArrivalMs() / 1000 < released.getReleasedAtS();
+    }
+
     /** Returns {@code released} of {@code domainId} with the credit for its replacement, if that arrived at {@code attestedTimeS}. */
     public static AttemptRecord applyAttestation(AttemptRecord released, String domainId, long attestedTimeS) {
         Attempt replacement = parseReplacement(released);

@@ -18,6 +18,7 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.check.CheckedClient;
+import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.Envelope;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -367,6 +368,70 @@ class CreditTest {
         deliverAllSignals();
 
         assertDeliveredTime("old", 2_600);
+    }
+
+    @Test
+    void repeatedReleaseAddsNoOutageOfItsOwnSecond() {
+        Reservation feed = scenario.reserve("feed", scenario.createRequest(600));
+        base.runForMs(1_000 - base.federation.getScheduler().getTimeMs() % 1_000);
+        base.dropSignals("d1", "d0", Signal.Type.RELEASED);
+        scenario.startRelease("feed");
+        scenario.declareOutage("d0", "cut", "d0-source", feed.getStartS(), feed.getEndS());
+
+        deliverAllSignals();
+
+        assertThat(scenario.getReservation("feed").getHopsList())
+                .extracting(Hop::getCreditMicros)
+                .containsOnly(0L);
+    }
+
+    @Test
+    void creditOfASupersededReservationIsNotOwedByTheDownstreamNeighbour() {
+        Reservation old = scenario.reserve("old", scenario.createRequest(600));
+        base.stop("d1");
+
+        scenario.reserve("new", createReplacement("old").setPath(BYPASS_PATH));
+
+        base.runForMs(2_000);
+        assertThat(scenario.getHistory("d3").findAttemptRecord(old.getAttempt()).getCreditDeferred())
+                .isTrue();
+    }
+
+    @Test
+    void restoredLastDomainKeepsADeferredCreditPending() {
+        Reservation feed = scenario.reserve("feed", scenario.createRequest(-600));
+        Snapshot snapshot = base.createSnapshot("d3");
+        scenario.declareOutage("d0", "cut", "d0-source", feed.getStartS(), feed.getEndS());
+        base.dropSignals("d1", "d0", Signal.Type.DISRUPTED);
+        base.await(scenario.startTermination("d2", "feed"));
+
+        base.restore("d3", snapshot);
+        base.startAndResume("d3");
+
+        assertThat(scenario.getHistory("d3")
+                        .findAttemptRecord(feed.getAttempt())
+                        .getCreditPending())
+                .isTrue();
+        deliverAllSignals();
+        assertDeliveredTime("feed", 0);
+    }
+
+    @Test
+    void attestedCreditIsRecoveredFromDownstream() {
+        removeTiers();
+        scenario.reserve("old", scenario.createRequest(-60));
+        Snapshot snapshot = base.createSnapshot("d1");
+        base.dropSignals("d0", "t", Signal.Type.COMMIT);
+        scenario.startRequest("new", createReplacement("old").setPath(BYPASS_PATH));
+        base.runForMs(70_000);
+        deliverAllSignals();
+        long expectedMicros = scenario.getNetMicros("d1", "old");
+        base.stop("d0");
+
+        base.restore("d1", snapshot);
+        scenario.restart("d1");
+
+        assertThat(scenario.getNetMicros("d1", "old")).isEqualTo(expectedMicros);
     }
 
     /** The last outages of the longer series are adjacent, so that their hull has no gap. */
