@@ -355,6 +355,9 @@ final class Rerouter {
 
     /** Returns null while a transaction changes the feed. The next pass visits it again. */
     private @Nullable FeedState findUnlocked(FeedWatch watch) {
+        if (hasUnrecordedRefusal(watch)) {
+            return null;
+        }
         FeedState feed = FeedState.findStored(log::find, watch.getCustomer(), watch.getFeedId());
         if (feed == null
                 || (coordinator.resumeRecoveredMembers(feed) != null
@@ -365,6 +368,15 @@ final class Rerouter {
     }
 
     /** Includes the commits that a recovery has returned. */
+    /** A refusal unlocks the feed at once, but enters its {@code refused_reroutes} only when it is durable. */
+    private boolean hasUnrecordedRefusal(FeedWatch watch) {
+        return openReroutes.values().stream()
+                .map(open -> open.transaction.getMembers().getFirst().reservation)
+                .anyMatch(reroute -> reroute.hasRefusal()
+                        && reroute.getFeedId().equals(watch.getFeedId())
+                        && reroute.getCustomer().equals(watch.getCustomer()));
+    }
+
     private List<Reservation> listOpenChanges(FeedState feed) {
         return Stream.concat(
                         feeds
