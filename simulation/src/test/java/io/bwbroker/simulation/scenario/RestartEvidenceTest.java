@@ -16,6 +16,8 @@ import io.bwbroker.proto.WriteOffResult;
 import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.FederationSpec;
+import io.bwbroker.simulation.federation.ReplicationGroup.Disk;
+import io.bwbroker.simulation.federation.SimulatedDomain;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -49,6 +51,22 @@ class RestartEvidenceTest {
 
         assertThat(reserve("d1", "west", "d0", 1_000).getValue().getPhase()).isEqualTo(Phase.CONFIRMED);
         assertThat(scenario.getCounts("d1").getIncarnation()).isZero();
+    }
+
+    @Test
+    void failoversBesideDeadNeighbourWaitForNobody() {
+        scenario.stop("d2");
+        SimulatedDomain domain = scenario.federation.getDomain("d1");
+        for (int count = 0; count < 6; count++) {
+            int leaderIndex = domain.getLeader().getIndex();
+            domain.crash(leaderIndex);
+            scenario.runForMs(2_000);
+            domain.restart(leaderIndex, Disk.INTACT);
+            scenario.runForMs(2_000);
+
+            assertThat(reserve("d1", "west-" + count, "d0", 1_000).getValue().getPhase())
+                    .isEqualTo(Phase.CONFIRMED);
+        }
     }
 
     @Test
