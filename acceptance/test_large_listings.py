@@ -19,8 +19,9 @@ class LargeListingTest(ClusterTestCase):
 
     def test_parallel_listings_are_answered(self):
         feed_id = self.assert_confirmed(mbps=1, labels=LABELS)["request_id"]
-        for batch in range(4):
-            backups = {f"b-{batch}-{index}": self.create_body(mbps=1, diverse_from=feed_id) for index in range(255)}
+        body = self.create_body(mbps=1, diverse_from=feed_id, labels=LABELS)
+        for batch in range(30):
+            backups = {f"b-{batch}-{index}": body for index in range(34)}
             self.assert_status(self.origin.put_group_until_final(f"backups-{batch}", backups), 201)
 
         def read_listing(name):
