@@ -81,7 +81,7 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
 
     /** Describes a hold or an unfinished reservation whose reservation ID is not in {@code excludedIds}, or returns null. */
     private String findUnfinished(Set<String> excludedIds) {
-        for (DomainModel domain : model.getDomains()) {
+        for (DomainModel domain : model.listSurvivors()) {
             for (Hold hold : domain.listHolds()) {
                 if (!excludedIds.contains(hold.getAllocation().getReservationId())) {
                     return domain.getId() + " has leaked the hold " + hold;
@@ -104,7 +104,7 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
         federation.getScheduler().runUntil(() -> findUnfinished(Set.of()) == null, REROUTE_TIMEOUT_MS);
         String unfinished = findUnfinished(Set.of());
         verify(unfinished == null, "%s", unfinished);
-        for (DomainModel domain : model.getDomains()) {
+        for (DomainModel domain : model.listSurvivors()) {
             DisruptionChecker.checkDomain(model, domain);
             domain.feeds.checkEvents(
                     (Scheduler.EPOCH_MS + federation.getScheduler().getTimeMs()) / 1000);
@@ -145,6 +145,9 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
     /** Also compares the memory of the nodes, which a faulty rollback or restore would leave different. */
     public void checkReplicasAgree() {
         for (SimulatedDomain domain : federation.listDomains()) {
+            if (model.isWrittenOff(domain.getId())) {
+                continue;
+            }
             // An idle leader logs the verified time now and then, which takes a moment to reach the followers.
             federation.getScheduler().runUntil(() -> findDifference(domain) == null, REPLICATION_TIMEOUT_MS);
             String difference = findDifference(domain);

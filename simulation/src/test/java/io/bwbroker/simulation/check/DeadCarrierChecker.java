@@ -16,10 +16,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Checks a federation in which the domain {@code deadId} stays down, and no other fault remains. */
-public record DeadCarrierChecker(CheckedFederation checked, String deadId) {
+/** Checks a federation in which the domain {@code deadId} stays down, and no other fault remains. {@code thorough} adds the age of every hold, and the ledgers across it. */
+public record DeadCarrierChecker(CheckedFederation checked, String deadId, boolean thorough) {
     /** A request that stalled holds keep waiting is refused within a minute, and so is the reroute that follows. */
     private static final long SETTLE_MS = 150_000;
+
+    public DeadCarrierChecker(CheckedFederation checked, String deadId) {
+        this(checked, deadId, true);
+    }
 
     /** Requires that everything finishes that does not cross the dead domain, and that its write-off ends the rest. */
     public void checkProgressAndWriteOff() {
@@ -43,6 +47,13 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId) {
         listLiveDomains().forEach(this::checkWrittenOff);
     }
 
+    /** Checks the events and the replicas of the surviving domains, after the write-off. */
+    public void checkSurvivors() {
+        checked.federation().getScheduler().runForMs(CheckedFederation.HOLD_RELEASE_TIMEOUT_MS);
+        checked.checkReplicasAgree();
+        checked.checkDisruptions();
+    }
+
     /** After a restart, only its operator can vouch for a neighbour of {@code deadId}. */
     private void resumeNeighbours() {
         Federation federation = checked.federation();
@@ -57,26 +68,23 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId) {
 
     /** Only what was unfinished at the start counts, because an impaired feed may start another reroute at any time. */
     private void checkProgress(boolean exemptsCrossing) {
-        Map<DomainModel, List<Hold>> earlierHolds = new HashMap<>();
         Map<DomainModel, List<String>> earlierIds = new HashMap<>();
-        checked.federation().getScheduler().runForMs(CheckedFederation.HOLD_RELEASE_TIMEOUT_MS);
+        if (thorough) {
+            checkHoldsEnd(exemptsCrossing, CheckedFederation.HOLD_RELEASE_TIMEOUT_MS);
+        } else {
+            checked.federation().getScheduler().runForMs(CheckedFederation.HOLD_RELEASE_TIMEOUT_MS);
+        }
         for (DomainModel domain : listLiveDomains()) {
-            earlierHolds.put(domain, domain.listHolds());
             earlierIds.put(domain, List.copyOf(domain.getReservations().keySet()));
         }
         if (exemptsCrossing) {
             resumeNeighbours();
         }
-        checked.federation().getScheduler().runForMs(SETTLE_MS);
+        long holdTimeoutMs = thorough ? CheckedFederation.HOLD_RELEASE_TIMEOUT_MS : SETTLE_MS;
+        for (long elapsedMs = 0; elapsedMs < SETTLE_MS; elapsedMs += holdTimeoutMs) {
+            checkHoldsEnd(exemptsCrossing, holdTimeoutMs);
+        }
         for (DomainModel domain : listLiveDomains()) {
-            for (Hold hold : earlierHolds.get(domain)) {
-                verify(
-                        domain.findHold(hold.getAttempt()) == null
-                                || (exemptsCrossing && crossesDeadDomain(hold.getAttempt())),
-                        "%s keeps %s",
-                        domain.getId(),
-                        hold);
-            }
             for (String id : earlierIds.get(domain)) {
                 Reservation reservation = domain.findReservation(id);
                 if (Outcomes.isPending(reservation) || reservation.getPhase() == Phase.RELEASING) {
@@ -91,6 +99,40 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId) {
             }
         }
         checked.client().checkAllAnswered();
+    }
+
+    /** Requires that every present hold is gone after {@code timeoutMs}. */
+    private void checkHoldsEnd(boolean exemptsCrossing, long timeoutMs) {
+        Map<DomainModel, List<Hold>> earlierHolds = new HashMap<>();
+        listLiveDomains().forEach(domain -> earlierHolds.put(domain, domain.listHolds()));
+        checked.federation().getScheduler().runForMs(timeoutMs);
+        for (DomainModel domain : listLiveDomains()) {
+            for (Hold hold : earlierHolds.get(domain)) {
+                verify(
+                        domain.findHold(hold.getAttempt()) == null
+                                || (exemptsCrossing && (crossesDeadDomain(hold.getAttempt()) || awaitsResume(hold))),
+                        "%s keeps %s",
+                        domain.getId(),
+                        hold);
+            }
+        }
+    }
+
+    /** A restarted origin keeps the holds of a group, of which the dead neighbour may have committed another member. */
+    private boolean awaitsResume(Hold hold) {
+        String originId = Envelope.parseAttempt(hold.getAttempt()).getDomains(0);
+        Reservation reservation = checked.model()
+                .getDomain(originId)
+                .findReservation(hold.getAllocation().getReservationId());
+        return (reservation == null || !reservation.getGroupId().isEmpty())
+                && checked.federation()
+                                .getDomain(originId)
+                                .getLeader()
+                                .getBroker()
+                                .getLocalView()
+                                .getCounts()
+                                .getVerifiedTerm()
+                        == 0;
     }
 
     private boolean dependsOnDeadDomain(DomainModel origin, String id, Reservation reservation) {
@@ -117,8 +159,17 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId) {
                 .listLiveHolds(ByteString.EMPTY, nowS, hold -> crossesDeadDomain(hold.getAttempt()), 1)
                 .rows();
         verify(crossing.isEmpty(), "%s keeps the allocations %s", domain.getId(), crossing);
+        WriteOffLedgerChecker ledgers = new WriteOffLedgerChecker(checked.model(), deadId);
+        new History(federation.getDomain(domain.getId()).getLeader().getDiskStore())
+                .listAttemptRecords(
+                        ByteString.EMPTY, hold -> thorough && crossesDeadDomain(hold.getAttempt()), Integer.MAX_VALUE)
+                .rows()
+                .forEach(committed -> ledgers.checkAttempt(committed.getHold().getAttempt()));
         domain.getReservations().forEach((id, reservation) -> {
             if (reservation.getNeverConfirmed()) {
+                if (thorough && !reservation.getAttempt().isEmpty()) {
+                    ledgers.checkAttempt(reservation.getAttempt());
+                }
                 verify(
                         listMembers(domain, reservation).stream().allMatch(Reservation::getNeverConfirmed),
                         "the group of %s is split",

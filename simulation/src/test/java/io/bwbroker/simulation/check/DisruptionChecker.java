@@ -26,13 +26,14 @@ final class DisruptionChecker {
         for (Event event : domain.listEvents()) {
             if (event.hasAllocation()) {
                 verify(
-                        event.getSeq() == ++seq
+                        isNextSeq(model, seq, event)
                                 && (event.getType() == Event.Type.ALLOCATED
                                         ? allocated.add(event.getAllocation())
                                         : allocated.remove(event.getAllocation())),
                         "%s has the unexpected %s",
                         domain.getId(),
                         event);
+                seq = event.getSeq();
             }
         }
         verify(
@@ -41,9 +42,15 @@ final class DisruptionChecker {
                 domain.getId(),
                 allocated);
         for (Outage outage : domain.getConfig().getOutagesList()) {
-            verify(!outage.hasWithdrawnAtS(), "%s keeps the withdrawn %s", domain.getId(), outage);
+            // A withdrawal stays until every origin has answered.
+            verify(
+                    !outage.hasWithdrawnAtS() || hasWriteOff(model),
+                    "%s keeps the withdrawn %s",
+                    domain.getId(),
+                    outage);
             for (Allocation allocation : allocated) {
-                if (allocation.getLinksList().contains(outage.getLink())
+                if (!outage.hasWithdrawnAtS()
+                        && allocation.getLinksList().contains(outage.getLink())
                         && allocation.getStartS() < outage.getEndS()
                         && outage.getStartS() < allocation.getEndS()) {
                     String id = allocation.getReservationId();
@@ -62,12 +69,23 @@ final class DisruptionChecker {
         }
     }
 
+    /** The resume of a dead carrier's neighbour continues the seqs after a multiple of 1,000 that follows from the time. */
+    private static boolean isNextSeq(FederationModel model, long previousSeq, Event event) {
+        return event.getSeq() == previousSeq + 1
+                || (hasWriteOff(model) && event.getSeq() > previousSeq && event.getSeq() % 1_000 == 1);
+    }
+
+    private static boolean hasWriteOff(FederationModel model) {
+        return model.listSurvivors().size() < model.getDomains().size();
+    }
+
     private static void checkCustomerFeed(FederationModel model, DomainModel domain) {
         ListMultimap<String, Event.Type> typesByRequestId = ArrayListMultimap.create();
         long seq = 0;
         for (Event event : domain.listEvents()) {
             if (!event.hasAllocation()) {
-                verify(event.getSeq() == ++seq, "%s skips a seq before %s", domain.getId(), event);
+                verify(isNextSeq(model, seq, event), "%s skips a seq before %s", domain.getId(), event);
+                seq = event.getSeq();
                 typesByRequestId.put(event.getRequestId(), event.getType());
             }
         }
@@ -78,7 +96,11 @@ final class DisruptionChecker {
                     .collect(Collectors.joining(" "));
             boolean hasOutage = reservation.getDisruptionsList().stream()
                     .anyMatch(known -> !known.getLink().isEmpty());
-            verify(types.contains("IMPAIRED") == hasOutage, "the events of %s are %s", reservation, types);
+            verify(
+                    types.contains("IMPAIRED") == (hasOutage && !reservation.getNeverConfirmed()),
+                    "the events of %s are %s",
+                    reservation,
+                    types);
             String confirmed = "CONFIRMED( IMPAIRED)*";
             String expected = switch (reservation.getPhase()) {
                 case REFUSED -> "REFUSED";

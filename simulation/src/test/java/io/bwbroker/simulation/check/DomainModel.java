@@ -115,7 +115,10 @@ public final class DomainModel {
                 events.add(event);
                 feeds.addEvent(event);
             }
-            case Termination termination -> terminatedIds.add(termination.getReservationId());
+            // A write-off can end an earlier attempt of the request. DeadCarrierChecker checks those.
+            case Termination termination
+            when termination.getDisruption().getWrittenOffDomain().isEmpty() ->
+                terminatedIds.add(termination.getReservationId());
             default -> {}
         }
     }

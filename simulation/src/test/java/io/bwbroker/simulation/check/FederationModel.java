@@ -52,6 +52,16 @@ public final class FederationModel implements Observer {
         writtenOffIds.add(id);
     }
 
+    boolean isWrittenOff(String id) {
+        return writtenOffIds.contains(id);
+    }
+
+    List<DomainModel> listSurvivors() {
+        return domains.values().stream()
+                .filter(domain -> !isWrittenOff(domain.getId()))
+                .toList();
+    }
+
     ReachabilityModel getReachability() {
         return reachability;
     }

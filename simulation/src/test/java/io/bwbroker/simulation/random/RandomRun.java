@@ -17,6 +17,9 @@ import java.util.function.Function;
 
 /** One seed: a random federation under random calls and faults, then healed. It throws on a violated invariant. */
 final class RandomRun {
+    /** The runs with a dead carrier that also check the survivors' ledgers, hold ages, retries, events and replicas. */
+    private static final long THOROUGH_SEED_COUNT = Long.getLong("simulation.thoroughSeedCount", 100);
+
     private RandomRun() {}
 
     static CheckedFederation run(long seed, Function<SimulatedDomain, ReplicationGroup> groupFactory) {
@@ -81,7 +84,13 @@ final class RandomRun {
         if (stopsCarrier) {
             federation.heal();
             faults.stopDomainForGood(deadId);
-            new DeadCarrierChecker(checked, deadId).checkProgressAndWriteOff();
+            DeadCarrierChecker checker =
+                    new DeadCarrierChecker(checked, deadId, seed >= 0 && seed < THOROUGH_SEED_COUNT);
+            checker.checkProgressAndWriteOff();
+            if (checker.thorough()) {
+                workload.checkRetriesAreFinal(Set.of(deadId));
+                checker.checkSurvivors();
+            }
             return checked;
         }
         if (seed % 5 < 2) {
@@ -90,7 +99,7 @@ final class RandomRun {
             scheduler.runForMs(CheckedFederation.HOLD_RELEASE_TIMEOUT_MS);
         }
         checked.healAndCheckProgress();
-        workload.checkRetriesAreFinal();
+        workload.checkRetriesAreFinal(Set.of());
         feedWorkload.repeatRevisions();
         checked.healAndCheckProgress();
         checked.checkDisruptions();

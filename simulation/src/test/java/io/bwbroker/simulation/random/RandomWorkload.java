@@ -29,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Customers and operators that make random calls, repeat them and abandon them. */
@@ -223,8 +224,11 @@ final class RandomWorkload {
     }
 
     /** Repeats every setup in the healed federation, and requires a final answer that is no timeout for new ones. */
-    void checkRetriesAreFinal() {
+    void checkRetriesAreFinal(Set<String> deadIds) {
         for (Setup setup : setups) {
+            if (deadIds.contains(setup.originId)) {
+                continue;
+            }
             ClientCall<Reservation> call =
                     client.reserve(federation.getDomain(setup.originId).getLeader(), setup.requestId, setup.request);
             verify(scheduler.runUntil(call::isAnswered, 6_000), "the retry of %s got no answer", setup);

@@ -1,0 +1,86 @@
+package io.bwbroker.simulation.check;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.AttemptRecord;
+import io.bwbroker.proto.Hop;
+import io.bwbroker.proto.LedgerEntry;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.simulation.federation.Envelope;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** Compares the surviving ledgers once every neighbour has written off {@code deadId}. */
+record WriteOffLedgerChecker(FederationModel model, String deadId) {
+    /** {@code attemptKey} was committed somewhere, and crosses the dead domain or has got 410. */
+    void checkAttempt(ByteString attemptKey) {
+        Attempt attempt = Envelope.parseAttempt(attemptKey);
+        String id = Envelope.getReservationId(attempt);
+        List<String> path = attempt.getDomainsList();
+        int deadIndex = path.contains(deadId) ? path.indexOf(deadId) : path.size();
+        Reservation reservation = model.getDomain(path.getFirst()).findReservation(id);
+        for (int index = 0; index < path.size(); index++) {
+            if (index == deadIndex) {
+                continue;
+            }
+            DomainModel domain = model.getDomain(path.get(index));
+            int expectedCount = domain.hasCommitted(attemptKey)
+                            || (Outcomes.isConfirmed(reservation) && !reservation.getNeverConfirmed())
+                    ? 1
+                    : 0;
+            verify(
+                    domain.listCharges(id).size() == expectedCount
+                            && domain.listCredits(id).size() == expectedCount,
+                    "%s has charges=%s and credits=%s for %s",
+                    domain.getId(),
+                    domain.listCharges(id),
+                    domain.listCredits(id),
+                    attempt);
+            if (index > 0 && index - 1 != deadIndex) {
+                verify(
+                        sumNetMicros(model.getDomain(path.get(index - 1)), id, LedgerEntry::getDownstreamMicros)
+                                == sumNetMicros(
+                                        domain, id, entry -> entry.getAmountMicros() + entry.getDownstreamMicros()),
+                        "%s and its upstream neighbour disagree on %s",
+                        domain.getId(),
+                        attempt);
+            }
+            if (deadIndex > 0 && (index < deadIndex || isCreditedAlike(attemptKey, path, deadIndex))) {
+                Hop hop = reservation.hasRefusal() ? Hop.getDefaultInstance() : reservation.getHops(index);
+                verify(
+                        sumNetMicros(domain, id, LedgerEntry::getAmountMicros)
+                                == hop.getChargeMicros() - hop.getCreditMicros(),
+                        "the ledger of %s differs from %s",
+                        domain.getId(),
+                        reservation);
+            }
+        }
+    }
+
+    /** No signal crosses the dead domain, so its sides differ if only one has seen the release, or if each has ended a running attempt. */
+    private boolean isCreditedAlike(ByteString attemptKey, List<String> path, int deadIndex) {
+        AttemptRecord before = model.getDomain(path.get(deadIndex - 1)).findAttemptRecord(attemptKey);
+        AttemptRecord beyond = model.getDomain(path.get(deadIndex + 1)).findAttemptRecord(attemptKey);
+        return (before != null && before.hasHold() && !before.getReleasePresumed())
+                || (isWrittenOffWhole(before) && isWrittenOffWhole(beyond));
+    }
+
+    private boolean isWrittenOffWhole(AttemptRecord attemptRecord) {
+        return attemptRecord == null
+                || !attemptRecord.hasHold()
+                || attemptRecord.getDisruptionsList().stream()
+                        .anyMatch(known -> known.getWrittenOffDomain().equals(deadId)
+                                && known.getStartS()
+                                        <= attemptRecord
+                                                .getHold()
+                                                .getAllocation()
+                                                .getStartS());
+    }
+
+    private static long sumNetMicros(DomainModel domain, String id, ToLongFunction<LedgerEntry> getMicros) {
+        return domain.listCharges(id).stream().mapToLong(getMicros).sum()
+                - domain.listCredits(id).stream().mapToLong(getMicros).sum();
+    }
+}
