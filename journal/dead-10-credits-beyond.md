@@ -11,7 +11,9 @@ reason neither knows whether a `RELEASE` has crossed the dead carrier.
 
 **Fix.** Both sides credit a pending release as a termination. Only the origin dates a commit back. A write-off covers what has ended since the session did.
 
-**Cost and limits.** That time is the leader's own, so after a failover an earlier end is still skipped.
+The leader logs that time after 2 s, so a later one covers it too (`CreditTest.writeOffAfterAFailoverCreditsWhatEndedDuringTheAbsence`).
+
+**Cost and limits.** Two records for each absence. One that begins during a failover or precedes a restore counts from the present leadership.
 
 **Test.** `WriteOffTest.customerGetsTheCreditsOfTheCarriersBeyond`, `writeOffAfterARestoreKeepsTheDeliveredTime` and
 `writeOffCreditsAReservationThatEndedDuringTheAbsence`.

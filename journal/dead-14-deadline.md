@@ -8,7 +8,10 @@
 
 **Options.** Ignoring `QUEUED` would refuse requests in an ordinary race.
 
-**Fix.** Once all routes were unreachable, each is probed before it is held. The holds of a group whose other member keeps being refused are unchanged.
+**Fix.** Once all routes were unreachable, each is probed before it is held.
+
+A group kept its holds for as long as another member made progress without a vote. That fits the one observation of 10 s, which was never repeated. It now gives them up after 8 s,
+and holds that member first (`StalledChangeTest`).
 
 **Cost and limits.** One round trip after a repair.
 

@@ -10,4 +10,4 @@
 
 **Cost.** That carrier may keep the price of the time before its write-off, as in dead-9. A `COMMITTED` that overtakes the notice could still confirm a single replacement; that was not tried.
 
-**Test.** Only the tester's script was run. A regression test in the project's fixtures is missing.
+**Test.** `CreditTest.groupOfAWrittenOffOriginIsConfirmedUnlessItReplaces`.

@@ -8,13 +8,11 @@
 
 **Options.** Unlocking at the decision would let every reroute race with a prompt change.
 
-**Fix.** After 8 s, a commit keeps a reroute only from the reservations that it replaces or releases. The customer's own changes still wait, and so does the
-reroute of a feed with a recovered commit behind a dead carrier.
+**Fix.** After 8 s, a commit keeps a reroute only from the reservations that it replaces or releases. That includes a recovered commit. The reroute avoids the stalled commit's route.
 
-**Cost and limits.** The reroute can share links with the stalled backup. The simulation's checks of the feed lock and of diversity exempt a reroute beside a
-commit.
+**Cost and limits.** The customer's own changes still wait.
 
-**Test.** `WriteOffTest.stalledBackupBlocksNoReroute`.
+**Test.** `WriteOffTest.stalledBackupBlocksNoReroute` and `StalledChangeTest`.
 
 **Changed checks.** `FeedChecker` forbade any two open changes of a feed, which is the lock that this fix lifts. It now allows a reroute beside a commit that replaces another
-reservation. `DomainModel` does not require that pair to be diverse, because the commit's path is decided and the reroute does not see it. Neither checks the 8 s.
+reservation. `DomainModel` requires that pair to be diverse, unless the reroute may share links. Neither checks the 8 s.

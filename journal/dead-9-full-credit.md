@@ -11,7 +11,7 @@
 **Fix.** After the write-off of a downstream neighbour, the credit waits for the origin's `RELEASE`. A returning origin confirms a running request that all
 domains have committed. A termination of a request that the origin reports as pending is dated back to its start.
 
-**Cost and limits.** That credit is pending while the origin is down. If a carrier terminates a pending request while the origin is silent, and the request then
-gets 410, the time before stays charged.
+**Cost and limits.** That credit is pending while the origin is down. Since [money-20](money-20-deferred-credit.md), the credit of a termination waits too, so a later 410 also credits that request in full
+(`CreditTest.requestThatIsTerminatedWithoutTheOriginAndThenWrittenOffIsCreditedInFull`).
 
 **Test.** `WriteOffTest.requestEndsWithFullCreditIfItsOriginWasDown` and `terminatedMemberOfAWrittenOffGroupIsCreditedInFull`.

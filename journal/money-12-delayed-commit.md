@@ -10,6 +10,6 @@
 
 **Fix.** A `RELEASE` that names a replacement keeps its time, back to the arrival of the old reservation.
 
-**Cost and limits.** A dishonest upstream neighbour can date a refund back by naming a false replacement, and no finding reports that.
+**Second fix.** That let a neighbour date a refund back. [money-21](money-21-verified-takeover.md) has the present rule.
 
-**Test.** `CreditTest.delayedCommitKeepsTheTimeOfTheTakeover`.
+**Test.** `CreditTest.delayedCommitChargesNoSecondTwice`.

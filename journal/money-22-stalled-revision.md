@@ -8,4 +8,4 @@
 
 **Fix.** It releases ended reservations only while the feed has no open change, as `adc90eb` did. Their outage credit waits for that commit.
 
-**Test.** Only the tester's script was run. A regression test in the project's fixtures is missing.
+**Test.** `CreditTest.reservationThatEndsDuringAStalledReplacementIsReleasedAtTheTakeover`.

@@ -11,7 +11,6 @@ release.
 
 **Fix.** The owner sends a copy of each notice to the last domain, which adds its copies to such a release.
 
-**Cost and limits.** One record in the last domain for each notice. A copy that is lost in a failover is not repeated once the origin has answered. An earlier
-release logs it as a rejected signal.
+**Second fix.** A copy can be lost, so since [money-20](money-20-deferred-credit.md) the credit waits for the origin. Only a write-off uses the copies.
 
 **Test.** `CreditTest.terminationWithoutTheOriginCreditsAnEndedOutage`.

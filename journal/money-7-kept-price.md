@@ -8,8 +8,8 @@
 
 **Options.** Taking the lower rate for each second would make a feed cheaper than under either tariff when a peak moves.
 
-**Fix.** Each of [the parts of money-4](money-4-priced-parts.md) that any replacement keeps costs the lower of its old and its present price. The replacement pays the lower fee, and the old fee is credited in full.
+**Fix.** Each of [the parts of money-4](money-4-priced-parts.md) that any replacement keeps costs the lower of its old and its present price. The replacement pays and is credited the lower fee.
 
-**Cost and limits.** A lowered fee now also lowers the cost of a change.
+**Cost and limits.** The first version credited the whole old fee. A model tester showed that quotes were then too low beside a carrier on `adc90eb`.
 
 **Test.** `PriceTest.keptTimeCostsItsOldPriceAfterAPeakIsAdded` and `MoneyModelTest`.

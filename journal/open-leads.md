@@ -16,5 +16,6 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 | Commands | A refused `extend` name is not final. `events ID --cursor` passes other feeds' events. `list --json` drops `uncertain`. A sync of a cp1252 file may remove non-ASCII labels. |
 | Commands | `Minutes` 100 beside `Hours` 1.67, and `7:30pm-05:00`, are now errors, although `adc90eb` read them. `book` may send nothing to live origins while another is down. |
 | Feeds | The remainder that a `DELETE` of extra time buys has no price limit. A backup above the feed's price limit blocks even a shortening. |
-| Checks | A model reviewer judged these too loose: `check_events` excuses a missing `impaired` however old the outage; `DomainModel` compares only the count of a credited record's disruptions, and exempts a reroute beside a commit from diversity; `FeedChecker` allows that reroute at any age of the commit. |
+| Checks | A model reviewer judged this too loose: `FeedChecker` allows a reroute beside a commit of any age. |
 | Holds | `chaos rolled-back-disk-worst-case` once kept holds for 13.5 s, with a clean audit, at a load average of 70 to 90 on 32 cores. That resembles replica-8, but the cause was not traced. |
+| Money | A release that overtakes the withdrawal of an outage credits it until its declared end. |
