@@ -26,6 +26,7 @@ public final class DisruptionRecorder {
     private final Coordinator coordinator;
     private final BooleanSupplier complete;
     private final Rerouter rerouter;
+    private final OutageBudgets outageBudgets;
 
     /** Nothing is rerouted while {@code operating} is false. */
     public DisruptionRecorder(
@@ -43,6 +44,7 @@ public final class DisruptionRecorder {
 
         this.coordinator = coordinator;
         this.complete = complete;
+        this.outageBudgets = new OutageBudgets(coordinator.getFeeds(), log);
         this.rerouter = new Rerouter(reader, clockGuard, coordinator, operating);
     }
 
@@ -122,6 +124,9 @@ public final class DisruptionRecorder {
                 .clearDisruptions()
                 .addAllDisruptions(disruptions)
                 .build();
+        if (!outageBudgets.reserveGrowth(reservation, impaired)) {
+            return false;
+        }
         Feeds feeds = coordinator.getFeeds();
         log.append(feeds.createOutageRecord(impaired, outage, isNew));
         if (isNew) {

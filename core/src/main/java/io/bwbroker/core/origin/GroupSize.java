@@ -24,7 +24,7 @@ final class GroupSize {
     private static final int MAX_OTHER_FEED_BYTES = 3 << 19;
 
     /** The rest of the entry is for earlier records, one {@link ReleasePage}, and what the negotiation adds to the members. */
-    private static final int MAX_CONFIRMATION_BYTES =
+    static final int MAX_CONFIRMATION_BYTES =
             LeaderLog.MAX_ENTRY_BYTES - 2 * ReleasePage.TARGET_BYTES - LeaderLog.MAX_ATOMIC_BYTES / 2;
 
     /** Bounds the tags, serial and times of an outage. */
@@ -52,12 +52,16 @@ final class GroupSize {
     /** Checks the entry that confirms {@code group}. {@code feedsById} has the stored feeds that it changes. */
     static void checkConfirmation(
             Feeds feeds, Group group, List<Reservation> members, Map<String, FeedState> feedsById) {
-        long memberBytes =
-                members.stream().mapToLong(Reservation::getSerializedSize).sum();
         // The decision repeats each member in its receipt.
-        checkBytes(2 * memberBytes, LeaderLog.MAX_ATOMIC_BYTES);
+        checkBytes(2 * sumBytes(members), LeaderLog.MAX_ATOMIC_BYTES);
+        checkBytes(estimateConfirmationBytes(feeds, group, members, feedsById), MAX_CONFIRMATION_BYTES);
+    }
+
+    /** Counts at least {@link Disruptions#MAX_COUNT} outages for each row. {@link OutageBudgets} admits further ones. */
+    static long estimateConfirmationBytes(
+            Feeds feeds, Group group, List<Reservation> members, Map<String, FeedState> feedsById) {
         // Each change is also stored as the revision of its feed.
-        long byteCount = memberBytes + 2L * group.getSerializedSize();
+        long byteCount = sumBytes(members) + 2L * group.getSerializedSize();
         for (FeedState feed : feedsById.values()) {
             byteCount += feed.feed().getSerializedSize();
         }
@@ -85,7 +89,11 @@ final class GroupSize {
                 byteCount += revised.equals(booked) ? 0 : estimateRowBytes(revised);
             }
         }
-        checkBytes(byteCount, MAX_CONFIRMATION_BYTES);
+        return byteCount;
+    }
+
+    private static long sumBytes(List<Reservation> members) {
+        return members.stream().mapToLong(Reservation::getSerializedSize).sum();
     }
 
     /** Includes the backups that each part of the primary lists, because the answer to the group has all of its feeds. */
