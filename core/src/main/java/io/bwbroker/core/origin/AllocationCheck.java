@@ -50,7 +50,6 @@ final class AllocationCheck extends Operation {
 
     private final Coordinator coordinator;
     private final Reservation booked;
-    private final List<String> suspectIds;
     private final Consumer<Optional<String>> onResult;
     private final Question question;
     private @Nullable LocalAttempt quote;
@@ -58,12 +57,10 @@ final class AllocationCheck extends Operation {
     /** The previous quote has named a domain too, so the path was reachable and has ignored a {@code SUPERSEDE}. */
     private boolean suspected;
 
-    /** {@code suspectIds} may have committed a replacement. {@code onResult} receives the domain that has freed {@code booked}. Listeners are notified if the check stalls. */
-    AllocationCheck(
-            Coordinator coordinator, Reservation booked, List<String> suspectIds, Consumer<Optional<String>> onResult) {
+    /** {@code onResult} receives the domain that has freed {@code booked}. Listeners are notified if the check stalls. */
+    AllocationCheck(Coordinator coordinator, Reservation booked, Consumer<Optional<String>> onResult) {
         this.coordinator = coordinator;
         this.booked = booked;
-        this.suspectIds = suspectIds;
         this.onResult = onResult;
         this.question = new Question();
     }
@@ -82,10 +79,14 @@ final class AllocationCheck extends Operation {
         Optional<String> domainId = switch (answer.getType()) {
             case CLEAR -> findDomainWithoutCredit(answer.getOffersList());
             case BLOCKED ->
-                Optional.of(answer.getRefusal()).filter(this::endsCheck).map(Refusal::getDomain);
+                Optional.of(answer.getRefusal()).filter(this::provesRelease).map(Refusal::getDomain);
             default -> Optional.empty();
         };
-        if (domainId.isPresent() ? suspected : answer.getType() == Signal.Type.CLEAR) {
+        // A repetition would get the same refusal for policy.
+        boolean isFinal = answer.getType() == Signal.Type.CLEAR
+                || (answer.getType() == Signal.Type.BLOCKED
+                        && answer.getRefusal().getReason() == Refusal.Reason.POLICY);
+        if (domainId.isPresent() ? suspected : isFinal) {
             finishCheck(domainId);
         } else {
             suspected = domainId.isPresent();
@@ -93,25 +94,23 @@ final class AllocationCheck extends Operation {
         }
     }
 
-    /** A domain without a setup fee may offer no credit either way, and so counts if it is a suspect. */
+    /** A domain without a setup fee may offer no credit either way, which proves nothing. */
     private Optional<String> findDomainWithoutCredit(List<Offer> offers) {
         List<Offer> bookedOffers = getAttemptRecord().getDownstreamOffersList();
         return IntStream.range(1, offers.size())
                 .filter(index -> offers.get(index).getReplacementCreditMicros() == 0)
-                .filter(index -> suspectIds.contains(booked.getHops(index).getDomain())
-                        || bookedOffers.get(index - 1).getPriceMicros()
+                .filter(index -> offers.get(index).getPriceMicros() > 0
+                        && bookedOffers.get(index - 1).getPriceMicros()
                                 > bookedOffers.get(index - 1).getUsageMicros())
                 .mapToObj(index -> booked.getHops(index).getDomain())
                 .findFirst();
     }
 
-    /** The allocation would leave the capacity for its equal. The last domain's refusal for another reason leaves it unknown for good. */
-    private boolean endsCheck(Refusal refusal) {
+    /** The allocation would leave the capacity for its equal. */
+    private boolean provesRelease(Refusal refusal) {
         return !Reservations.isImpaired(getCurrent(), coordinator.getFeeds().getNowS())
                 && !refusal.getDomain().equals(question.local.getDomain())
-                && (refusal.getReason() == Refusal.Reason.CAPACITY
-                        || refusal.getDomain()
-                                .equals(booked.getHopsList().getLast().getDomain()));
+                && refusal.getReason() == Refusal.Reason.CAPACITY;
     }
 
     private void sendQuote() {

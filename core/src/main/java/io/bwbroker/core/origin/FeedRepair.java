@@ -75,7 +75,7 @@ final class FeedRepair {
         storedFeedsById.keySet().forEach(feedId -> revisionsByFeedId.put(feedId, listRevisions(feedId)));
         List<FeedRevision> revisions =
                 revisionsByFeedId.values().stream().flatMap(List::stream).toList();
-        boolean keepsIntent = hasExplicitIntent(revisions);
+        boolean keepsIntent = hasExplicitIntent(revisions) || hasLaterReplacement();
         Set<String> fixedFeedIds = new HashSet<>(
                 Maps.filterValues(revisionsByFeedId, list -> !list.isEmpty()).keySet());
         rowsById.values().stream().filter(row -> !row.getMigrated()).forEach(row -> fixedFeedIds.add(row.getFeedId()));
@@ -237,6 +237,19 @@ final class FeedRepair {
                                 || hasRecoveredSettings(feed));
     }
 
+    /** The replay would apply today's rules to a replacement that adc90eb has confirmed, and so change what its customer has seen. */
+    private boolean hasLaterReplacement() {
+        // Where this release has assigned a reservation, the stored feed is not that of adc90eb.
+        return rowsById.values().stream()
+                        .noneMatch(row -> memberIds.contains(row.getRequestId()) && LegacyMembers.isLegacy(row))
+                && rowsById.values().stream()
+                        .anyMatch(row -> memberIds.contains(row.getRequestId())
+                                && row.getRequest().hasReplaces()
+                                && row.getOriginalRequestId().isEmpty()
+                                && !LegacyMembers.isLegacy(row)
+                                && !row.getUnknownFields().hasField(REPLACEMENT_COUNT_FIELD_NUMBER));
+    }
+
     private boolean hasRecoveredSettings(Feed feed) {
         return feed.getRecoveredIntentMs() > 0
                 || feed.getReducedIntentMs() > 0
@@ -264,6 +277,7 @@ final class FeedRepair {
         }
         // A recovery returns no revision, so the stored limit may be that of one.
         if (!hasRecoveredSettings(stored)
+                && !hasLaterReplacement()
                 && revisions.stream()
                         .noneMatch(revision -> revision.hasMaxPriceMicros()
                                 || revision.getClearedFieldsList().contains("max_price_micros"))) {

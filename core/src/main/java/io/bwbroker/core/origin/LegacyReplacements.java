@@ -43,7 +43,7 @@ record LegacyReplacements(Coordinator coordinator) {
         if (sharedId.isPresent() || !Collections.disjoint(oldDomainIds, writtenOffIds)) {
             onResult.accept(sharedId);
         } else {
-            AllocationCheck check = new AllocationCheck(coordinator, old, domainIds, onResult);
+            AllocationCheck check = new AllocationCheck(coordinator, old, onResult);
             check.addContinuation(onStalled);
             check.start();
         }

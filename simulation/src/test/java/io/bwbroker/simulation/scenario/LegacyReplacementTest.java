@@ -8,8 +8,10 @@ import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.federation.Envelope;
+import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +20,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LegacyReplacementTest {
     private final WriteOffScenario scenario = new WriteOffScenario();
     private final RollbackScenario base = scenario.base;
+
+    @Test
+    void domainThatChargesNothingKeepsTheOldReservation() {
+        FederationSpec spec = WriteOffScenario.createSpec();
+        spec.editTerms("d3").getPricingBuilder().setSetupFeeMicros(0).setMicrosPerGbpsHour(0);
+        WriteOffScenario unpriced = new WriteOffScenario(spec);
+        unpriced.reserve("old", unpriced.createRequest(600));
+        unpriced.base.dropSignals("t", "d0", Signal.Type.COMMITTED);
+        unpriced.startRequest("new", WriteOffScenario.createReplacement("old").setPath(WriteOffScenario.BYPASS_PATH));
+        unpriced.base.stop("t");
+        unpriced.base.dropSignals("d0", "d1", Signal.Type.SUPERSEDE);
+
+        unpriced.writeOff("d0", "t");
+        unpriced.base.runForMs(20_000);
+
+        assertThat(unpriced.getReservation("old").getPhase()).isEqualTo(Reservation.Phase.CONFIRMED);
+        assertThat(unpriced.getReservation("new").getPhase()).isEqualTo(Reservation.Phase.RELEASED);
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
