@@ -111,6 +111,14 @@ final class Feeds {
                 : log.findReservation(StoreKeys.createReservationKey(customer, requestId));
     }
 
+    /** As {@link #findReservation}, but the ID of a feed whose first reservation is lost resolves to another of its reservations. */
+    @Nullable
+    Reservation findFeedMember(String customer, String requestId) {
+        Reservation named = findReservation(customer, requestId);
+        Feed row = named == null ? findRow(customer, requestId) : null;
+        return row == null ? named : findReservation(customer, row.getSubstituteRequestId());
+    }
+
     /** Omits those that this origin does not have. */
     List<Reservation> listReservations(String customer, Collection<String> requestIds) {
         return requestIds.stream()
@@ -260,7 +268,7 @@ final class Feeds {
             if (!change.getSuperseded()) {
                 revisedIds.add(change.getFeedId());
                 FeedEditor editor = getEditor.apply(
-                        Objects.requireNonNull(findReservation(group.getCustomer(), change.getRequestId())));
+                        Objects.requireNonNull(findFeedMember(group.getCustomer(), change.getRequestId())));
                 Feed feed = editor.getState().feed();
                 // The recovery may have returned later changes, whose intent stays.
                 FeedIntent intent =

@@ -11,7 +11,6 @@ import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.core.state.LeaderLog;
-import io.bwbroker.proto.FeedChange;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.GroupStatus;
@@ -267,8 +266,10 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
             // A recovered group has no changes until its retry, but its members and releases name their feeds.
             Map<String, Reservation> membersByFeedId = new LinkedHashMap<>();
             Stream.concat(
-                            listReservations(group, Lists.transform(group.getChangesList(), FeedChange::getRequestId))
-                                    .stream(),
+                            group.getChangesList().stream()
+                                    .flatMap(change -> Stream.ofNullable(coordinator
+                                            .getFeeds()
+                                            .findFeedMember(group.getCustomer(), change.getRequestId()))),
                             Stream.concat(members.stream().filter(Reservation::hasIntent), released.stream()))
                     .forEach(member -> membersByFeedId.putIfAbsent(Reservations.getFeedId(member), member));
             membersByFeedId.values().stream()

@@ -145,9 +145,17 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
     /** Returns the feed of the reservation {@code requestId}. {@code unconfirmedKind} is the failure if that is pending or refused. */
     FeedState getFeed(String customer, String requestId, Reply.Kind unconfirmedKind) {
         feeds.checkIndexed();
-        Reservation member = feeds.findReservation(customer, requestId);
+        Reservation member = feeds.findFeedMember(customer, requestId);
         if (member == null) {
             throw new InvalidInputException(Reply.Kind.NOT_FOUND, "feed_id", "this origin has no feed " + requestId);
+        }
+        FeedState substituted = member.getRequestId().equals(requestId) ? null : feeds.getFeed(member);
+        // The caller has waited for neither, because it did not find the feed.
+        if (substituted != null
+                && (substituted.feed().getPendingReleasesCount() > 0
+                        || substituted.reservations().stream().anyMatch(Reservations::isCommitting))) {
+            throw new InvalidInputException(
+                    Reply.Kind.UNAVAILABLE, "feed_id", "the feed " + requestId + " has unfinished commits or releases");
         }
         if (!Reservations.wasConfirmed(member)) {
             throw new InvalidInputException(

@@ -242,6 +242,28 @@ class DepositTest {
     }
 
     @Test
+    void feedKeepsItsIdWithoutItsFirstReservation() {
+        Snapshot backup = scenario.createSnapshot("d0");
+        deposits.reserve("feed", createRequest("a", 1_000));
+        deposits.reviseFeed(
+                "feed", "move", FeedRevision.newBuilder().setDestination(FederationSpec.getDestination("b")));
+        scenario.stop("a");
+        restoreOriginWithForce(backup);
+        deposits.<WriteOffResult>callBroker(
+                "d0", (broker, callback) -> broker.writeOff("operator", "a", "insolvent", callback));
+        scenario.changeConfig("d0", ConfigChange.newBuilder().setRemoveDescriptor("a"));
+        scenario.runForMs(3_000);
+
+        assertThat(deposits.reviseFeed("feed", "label", createLabelRevision("1"))
+                        .getValue()
+                        .getFeedsCount())
+                .isOne();
+        assertThat(deposits.releaseFeed("feed").getValue().getFeed().getReleased())
+                .isTrue();
+        assertThat(scenario.getCounts("b").getCreditCount()).isOne();
+    }
+
+    @Test
     void feedWithAConflictIsUnavailable() {
         deposits.reserve("feed", createRequest("z", 1_000));
         scenario.changeConfig("d0", createSourceCapacity(1_000));

@@ -68,7 +68,9 @@ public final class FeedEditor {
     public FeedEditor putReservation(Reservation reservation) {
         reservationsById.put(reservation.getRequestId(), reservation);
         if (reservation.getRequestId().equals(feed.getFeedId())) {
-            feed.clearLacksFirst();
+            feed.clearLacksFirst().clearSubstituteRequestId();
+        } else if (feed.getLacksFirst() && feed.getSubstituteRequestId().isEmpty()) {
+            feed.setSubstituteRequestId(reservation.getRequestId());
         }
         if (reservation.getRequestId().equals(feed.getLabelledRequestId())) {
             // A recovery has returned the settings before this reservation.

@@ -137,9 +137,22 @@ public final class ReservationPage implements ChunkSource {
                                         StoreKeys.Table.OPEN_RESERVATION.createKey(Reservations.createKey(reservation)),
                                         Reservation.parser())
                         == null;
-        return recovered
+        return recovered || isSubstitute(reservation)
                 ? FeedState.load(history.view()::get, reservation)
                 : FeedState.findStartedBy(history.view()::get, reservation);
+    }
+
+    /** Returns whether {@code reservation} stands for the first reservation of its feed, which a restore has lost. */
+    private boolean isSubstitute(Reservation reservation) {
+        String feedId = reservation.getFeedId();
+        if (feedId.isEmpty()) {
+            return false;
+        }
+        Reservation first = history.view().get(StoreKeys.createReservationKey(customer, feedId), Reservation.parser());
+        Feed row = first != null && Reservations.wasConfirmed(first)
+                ? null
+                : history.view().get(StoreKeys.createFeedKey(customer, feedId), Feed.parser());
+        return row != null && row.getSubstituteRequestId().equals(reservation.getRequestId());
     }
 
     private Set<String> readChangingFeedIds() {
