@@ -17,5 +17,8 @@ processor time, so it cannot show this.
 **What is left.** The request, decision and confirmation of 256 members with the largest labels are each one entry of an estimated 2 to 4 MB. On 32
 cores with a load of 30 to 100, one of three runs of `limits_without_election.py` had two elections, although every call got its outcome. Those entries
 are the likely cause, which was not confirmed. At a load of 220, two more runs had not recovered within the 20 s that `carrier resume` waited,
-so the test now waits for 90 s. CI does not run it. An outage of 751 reservations of one feed caused no election,
-but only 418 were recorded after 38 s, because each rewrites the row of the feed.
+so the test now waits for 90 s. CI does not run it.
+
+The test has since passed whole once, in 55 s at a load of 6. At a load of 57 it had three elections before the restore, and took 133 s. At a load of about 90, a
+revision of 256 members without labels had elections in both of two runs. A profile of its first leader, with only 122 samples, showed no dominant method.
+The state thread also answers the followers' fetches, so any turn that a busy host stretches beyond 500 ms can cause an election.
