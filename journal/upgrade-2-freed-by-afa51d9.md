@@ -12,7 +12,8 @@
 reservation. A carrier beyond the dead one returns no receipt, so `AllocationCheck` asks the old path. One without afa51d9 answers a `SUPERSEDE` of the old
 reservation. Otherwise the quote of an equal replacement shows who lacks the allocation, because that domain offers no credit.
 
-**Cost and limits.** A receipt names no domain, and a carrier without a setup fee may offer no credit either way, so beside afa51d9 the termination can be needless.
+**Cost and limits.** A receipt names no domain, so the termination can be needless. A quote proves nothing if the carrier has no setup fee or a rule refuses it. The first version terminated then,
+and a model reviewer showed that this ended intact feeds. Those cases now stay undetected.
 The written-off replacement stays `RELEASING` until the old path has answered. Until the write-off, afa51d9 may sell the old capacity, which no upgraded domain can prevent.
 
 **Test.** `LegacyReplacementTest`, in which a domain acts as afa51d9 does.

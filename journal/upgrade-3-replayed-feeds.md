@@ -13,6 +13,6 @@ feed, and is confirmed after the migration.
 The differential test then showed that a backup which a recovery returned before its primary stayed a feed of its own. The replay now merges it.
 
 **Cost and limits.** Every upgraded origin scans its reservations and credits once, and answers changes with 503 meanwhile. A feed that was revised on adc90eb keeps its intent, since
-the revision has bought or released accordingly. After a recovery, a release counts as the last call of its second, because a receipt has no finer time.
+the revision has bought or released accordingly. So does one with a `replaces` on adc90eb, which the first version undid by today's rules, as a model reviewer showed. After a recovery, a release counts as the last call of its second, because a receipt has no finer time.
 
 **Test.** `acceptance.test_feed_upgrade` compares 60 seeded histories on afa51d9 with the same calls today: after an upgrade, after a recovery, and after the migration of adc90eb.
