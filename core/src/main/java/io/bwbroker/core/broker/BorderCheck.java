@@ -83,7 +83,7 @@ final class BorderCheck {
         });
         // A write-off has given up everything but the capacity, and leaves a termination for each reservation.
         countAllocations(
-                isWrittenOff()
+                isWrittenOff(neighbourId)
                         ? finish
                         : () -> countUncreditedOutages(() -> countPendingCredits(() -> countTerminations(finish))));
     }
@@ -117,6 +117,7 @@ final class BorderCheck {
                                 .anyMatch(outage -> Disruptions.isAffected(hold.getAllocation(), outage)),
                         Sweep.PAGE_SIZE),
                 (Hold hold) -> hold.getAllocation().getEndS() <= environment.getDomainTimeMs() / 1000
+                        && !isWrittenOff(hold.getUpstreamDomain())
                         && losesLink(hold.getAttempt()),
                 next);
     }
@@ -184,8 +185,8 @@ final class BorderCheck {
                 || (local.getDownstreamDomain().equals(neighbourId) && !remainingLinks.contains(local.getEgress()));
     }
 
-    private boolean isWrittenOff() {
-        Termination order = reader.log().findTermination(neighbourId);
+    private boolean isWrittenOff(String domainId) {
+        Termination order = reader.log().findTermination(domainId);
         return order != null && order.getComplete() && order.hasDisruption() && !order.getReconnected();
     }
 

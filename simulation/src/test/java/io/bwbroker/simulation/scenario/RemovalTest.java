@@ -115,6 +115,24 @@ class RemovalTest {
         assertThat(removeLink.get()).isInstanceOf(Reply.Success.class);
     }
 
+    @Test
+    void outageOfAWrittenOffOriginDoesNotBlockTheOtherBorder() {
+        WriteOffScenario chain = new WriteOffScenario();
+        long startS =
+                chain.reserve("r", chain.createRequest(0).setDurationS(10)).getStartS();
+        chain.base.runForMs(20_000);
+        chain.base.stop("d0");
+        chain.writeOff("d1", "d0");
+        chain.declareOutage("d1", "cut", "l0", startS, startS + 3_600);
+
+        ConfigChange removal =
+                ConfigChange.newBuilder().setRemoveDescriptor("d2").build();
+        assertThat(chain.<DomainConfig>startCall(
+                                "d1", (broker, callback) -> broker.changeConfig("operator", removal, callback))
+                        .getReply())
+                .isInstanceOf(Reply.Success.class);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
     void commitDuringCheckBlocksRemoval(int delayMs) {
