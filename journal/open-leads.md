@@ -19,3 +19,4 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 | Checks | A model reviewer judged this too loose: `FeedChecker` allows a reroute beside a commit of any age. |
 | Holds | `chaos rolled-back-disk-worst-case` once kept holds for 13.5 s, with a clean audit, at a load average of 70 to 90 on 32 cores. That resembles replica-8, but the cause was not traced. |
 | Money | A release that overtakes the withdrawal of an outage credits it until its declared end. |
+| Feeds | In one of four fault runs, the listing of feeds had a rerouted backup as `releasing`, and that of reservations as `released`. The reroute was 2 s old, so the two reads may have raced. |
