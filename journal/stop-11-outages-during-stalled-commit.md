@@ -10,4 +10,4 @@ and its sender repeats it. Reserving room for 68 would have rejected groups that
 
 **Cost.** Once that room is used up, a reservation with 16 outages gets the next only after the group's outcome.
 
-**Test.** `OutageBudgetTest`, with 24 outages to keep it short.
+**Test.** `OutageBudgetTest` is that scenario. Its first version had 24 outages, and allowed 10 s after the stall to record them. The 40 that show the bug need about 14 s, and it allows 30 s.

@@ -367,7 +367,6 @@ final class Rerouter {
         return listOpenChanges(feed).stream().allMatch(this::isStalledCommit) ? feed : null;
     }
 
-    /** Includes the commits that a recovery has returned. */
     /** A refusal unlocks the feed at once, but enters its {@code refused_reroutes} only when it is durable. */
     private boolean hasUnrecordedRefusal(FeedWatch watch) {
         return openReroutes.values().stream()
@@ -377,6 +376,7 @@ final class Rerouter {
                         && reroute.getCustomer().equals(watch.getCustomer()));
     }
 
+    /** Includes the commits that a recovery has returned. */
     private List<Reservation> listOpenChanges(FeedState feed) {
         return Stream.concat(
                         feeds

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class OutageBudgetTest {
     private static final int FEED_COUNT = 250;
     private static final int PART_COUNT = 6;
-    private static final int OUTAGE_COUNT = 24;
+    private static final int OUTAGE_COUNT = 40;
     private static final String CARRIER_ID = "z".repeat(52);
 
     private final Scenario scenario = new Scenario(
@@ -62,6 +62,8 @@ class OutageBudgetTest {
         scenario.runForMs(20_000);
         IntSummaryStatistics countsDuringCommit = summarizeOutageCounts();
         scenario.finishAndExpect("member", Reservation.Phase.CONFIRMED);
+        // The sender repeats tens of thousands of deferred notices.
+        scenario.runForMs(20_000);
 
         assertThat(countsDuringCommit.getMin()).isBetween(Disruptions.MAX_COUNT, OUTAGE_COUNT - 1);
         assertThat(countsDuringCommit.getMax()).isGreaterThan(Disruptions.MAX_COUNT);
