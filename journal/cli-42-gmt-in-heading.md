@@ -4,6 +4,6 @@
 
 **Cause.** The pattern for a zone in a heading had no boundary before it, and ignored an abbreviation beside it.
 
-**Fix.** It needs the start of a word, also in camel case. With an abbreviation in the heading, that is checked against `--timezone` instead.
+**Fix.** It excludes the abbreviations of "segment" and "management". A first fix required the start of a word, and so ignored `STARTUTC`, as a model reviewer found. With an abbreviation in the heading, that is checked against `--timezone` instead.
 
 **Test.** `PublishedSheetTest.readsASummerTimeUnderAHeadingWithGmt`.

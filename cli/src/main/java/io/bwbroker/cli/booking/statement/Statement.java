@@ -1,5 +1,6 @@
 package io.bwbroker.cli.booking.statement;
 
+import io.bwbroker.cli.booking.RowLabel;
 import io.bwbroker.cli.support.text.CsvOutput;
 import io.bwbroker.cli.support.text.Formats;
 import io.bwbroker.cli.support.text.Labels;
@@ -96,8 +97,9 @@ public final class Statement {
         origin.list(ReservationFilter.ALL).forEach(reservation -> {
             Service feed = servicesByFeedId.getOrDefault(
                     reservation.feedId(), new Service(reservation.start(), reservation.labels()));
-            // A revision does not replace the labels of a released reservation.
-            Map<String, String> labels = new HashMap<>(reservation.isBooked() ? reservation.labels() : Map.of());
+            // A sync does not replace the labels of a released reservation.
+            boolean outdated = !reservation.isBooked() && reservation.labels().containsKey(RowLabel.NAME);
+            Map<String, String> labels = new HashMap<>(outdated ? Map.of() : reservation.labels());
             labels.putAll(feed.labels());
             if (labelFilter == null || labelFilter.test(labels)) {
                 addReservation(reservation, new Service(feed.start(), labels));

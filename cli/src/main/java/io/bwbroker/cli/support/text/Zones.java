@@ -36,8 +36,10 @@ public final class Zones {
 
     private static final List<String> SHARED_ABBREVIATIONS = List.of("CST", "CDT", "PST");
 
+    /** "Mgmt", "Sgmt" and "Segmt" abbreviate words. */
     private static final Pattern HEADING_ZONE = Pattern.compile(
-            "(?:(?<![A-Za-z])(?i:UTC|GMT)|(?<=[a-z])(?:UTC|Utc|GMT|Gmt))(?: *[+-] *\\d[\\d:]*)?(?![A-Za-z])|(?:Africa|America|Asia|Australia|Europe|Pacific)/[\\w/]+");
+            "(?i:UTC|(?<!(?<![a-z])(?:m|s|se))GMT)(?: *[+-] *\\d[\\d:]*)?(?![A-Za-z])|(?:Africa|America|Asia|Australia|Europe|Pacific)/[\\w/]+");
+
     private static final Pattern HEADING_ABBREVIATION =
             Pattern.compile("(?<![A-Za-z])(?:[ECMP][SD]?T|[WCE]ES?T|[BIJK]ST|A[ECW][SD]T|MES?Z|MSK)(?![A-Za-z.])");
 

@@ -177,7 +177,7 @@ class PublishedSheetTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"KO GMT/BST, 14", "Sgmt start, 14", "kickOffUtc, 15", "KO GMT, 15"})
+    @CsvSource({"KO GMT/BST, 14", "Sgmt start, 14", "kickOffUtc, 15", "KO GMT, 15", "STARTUTC, 15", "startgmt, 15"})
     void readsASummerTimeUnderAHeadingWithGmt(String heading, String expectedHour) throws IOException {
         headingsByColumn = Map.of(Column.START, heading);
 

@@ -579,6 +579,20 @@ class SyncIT extends SyncFixture {
     }
 
     @Test
+    void billsAReleasedBackupUnderItsOwnLabel() {
+        getWest().reserve("own-label", createRequest(Map.of()).build());
+        getWest()
+                .reserve(
+                        "own-label-backup",
+                        createRequest(Map.of("payer", "insurer"))
+                                .diverseFrom("own-label")
+                                .build());
+        getWest().release("own-label-backup");
+
+        assertThat(runCommand(0, "statement --group-by payer")).contains("insurer");
+    }
+
+    @Test
     void billsNothingUnderARemovedLabel() throws Exception {
         String row = createRow("unlabelled");
         runSync(0, "", addBackup(row).replace(",m1", ",removed-match"));
