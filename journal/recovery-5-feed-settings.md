@@ -10,4 +10,4 @@
 
 **Option not taken.** Sealing the intent into every receipt misses the changes that buy nothing, and a large feed does not fit a receipt.
 
-**Test.** `DepositTest.feedKeepsItsStartAlthoughItsRerouteReturnsLast`, `feedKeepsItsValuesAlthoughItsBackupReturnsFirst` and `RestoreDifferentialTest`.
+**Test.** `DepositTest.feedKeepsItsStartAlthoughItsRerouteReturnsLast`, `feedKeepsItsValuesAlthoughItsBackupReturnsFirst` and `RestoreDifferentialTest`. Only the last fails if deposits are disabled.

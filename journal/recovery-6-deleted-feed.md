@@ -8,6 +8,7 @@
 
 **Fix.** Calls about a feed get 503 while one of its records is deferred. A row that was written without its first reservation has `lacks_first`, and includes that reservation once it is confirmed.
 The twin, a reservation that an unheard neighbour returns after a forced resume and a `DELETE`, is released at its adoption.
+A model tester of this fix found that a feed whose first reservation is lost for good was unlisted and got 404. Its row now names a substitute, to which its ID resolves (`feedKeepsItsIdWithoutItsFirstReservation`).
 
 **Cost.** A new leader answers 503 for every feed until it has read the deferred records once.
 
