@@ -17,3 +17,5 @@ The last domain seals a receipt of the freed allocation. If a write-off has skip
 
 **Changed checks.** `WriteOffTest.evictedTerminationsReachTheNextCarrier` counted credits while the origins were away. It now requires free links then, and the same credits after their return.
 `FederationModel` allows a `RELEASED` with `credit_deferred` before the credit. `compute_credit_micros` in `acceptance/promises.py` accepts one amount instead of two.
+
+**Changed test.** `StatementPeriodIT` waited for the credit while the origin was paused. It now waits for the freed allocation, and also asserts that the two ledgers date the credit differently.

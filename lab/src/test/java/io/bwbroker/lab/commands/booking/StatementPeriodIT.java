@@ -31,22 +31,22 @@ class StatementPeriodIT extends SyncFixture {
             try {
                 termination = CompletableFuture.runAsync(
                         () -> studios.terminateReservation("west/jelvane/late", "fault"), Thread::startVirtualThread);
-                poller.pollValue(
-                        () -> {
-                            studios.forEachCredit(0, credits::add);
-                            return credits.size();
-                        },
-                        count -> count > 0);
-                periodEnd = credits.getFirst().billingTime().plusSeconds(1);
-                Thread.sleep(Duration.between(Instant.now(), periodEnd.plusSeconds(1)));
+                assertThat(poller.pollValue(studios::listAllocations, List::isEmpty))
+                        .isEmpty();
+                // The origin's own release gets a later second.
+                Thread.sleep(2_000);
             } finally {
                 cluster.resumeNode(origin);
             }
             termination.join();
+            studios.forEachCredit(0, credits::add);
+            periodEnd = credits.getFirst().billingTime().plusSeconds(1);
         }
         poller.pollValue(
                 () -> federation.getClient("west").get("late").orElseThrow().state(), "released"::equals);
 
+        assertThat(federation.getClient("west").get("late").orElseThrow().releasedAt())
+                .isAfterOrEqualTo(periodEnd);
         assertThat(runCommand(0, "statement --to " + periodEnd)).contains("studios,1,2000000,1,2000000,0,");
         assertThat(runCommand(0, "carrier statement --domain west --to " + periodEnd))
                 .contains("studios,neighbour,0,0,2000000,2000000,0,");
