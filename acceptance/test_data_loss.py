@@ -108,7 +108,11 @@ class RollbackTest(DataLossTestCase):
         self.assertIn("Domain a is suspended", status.stdout)
         self.assertIn("configuration were lost", self.run_carrier_command("a", "resume"))
         self.assertEqual(self.put_until_final("later").status, 201)
-        self.assertEqual([event["request_id"] for event in read_events(self.origin, "jelvane", last_seq)], ["later"])
+        # The deposits return the refusals, whose events are repeated like those of any recovered record.
+        self.assertEqual(
+            [event["request_id"] for event in read_events(self.origin, "jelvane", last_seq)],
+            ["refused-0", "refused-1", "refused-2", "later"],
+        )
 
     def test_restart_waits_for_operator_and_conflict_blocks_one_link(self) -> None:
         self.copy_origin_disk()

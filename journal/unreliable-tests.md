@@ -13,3 +13,11 @@ for the end of an earlier try, which could so become stuck too. It now waits. Th
 **`test_cancelled_http2_streams_cancel_neither_setups_nor_the_connection`** found no record of the 17th of 250 cancelled setups. The cause is not established.
 The test could not tell a cancelled setup from one that curl had not sent within its 2 s, or from one that the origin had shed during the pause of 6 s. Four attempts to cause that shedding failed.
 The test now writes the frames itself, and a `PING` shows that the node has read them. It still cancels 250 streams on one connection, the last 100 at once, and now requires that each is confirmed, and not only ended.
+
+## Checks that later fixes outdated
+
+| Check | Change | Reason |
+| --- | --- | --- |
+| `DataLossTest.eventSeqsOfLostRefusalsAreNotReused`, and its twin in `test_data_loss.py` | They expect the three `refused` events again after the cursor. | Deposits return refusals. A reused `seq` would still hide events from the list. |
+| `FederationModel` | With a dishonest domain on the path, a tombstone with a downstream refusal justifies `RELEASED`. | The fix of guard-9 answers so, in order that the upstream domains credit in full. |
+| `FeedChecker.checkIndirectReplacement` | A replacement keeps its reservation's end also if the named extra time ends before it. | Seed 1913 changed only the path of extra time in the middle of a reservation. |

@@ -161,7 +161,16 @@ public final class FederationModel implements Observer {
                         && (attemptRecord.hasHold()
                                 ? attemptRecord.hasReleasedAtS()
                                         && (signal.getCreditDeferred() || !attemptRecord.getCreditPending())
-                                : attempt.getDomainsList().stream().anyMatch(writtenOffIds::contains));
+                                : attempt.getDomainsList().stream().anyMatch(writtenOffIds::contains)
+                                        // Only a dishonest domain can cause the release of an attempt that a downstream
+                                        // domain has refused.
+                                        || (!isHonest(attempt)
+                                                && attempt.getDomainsList()
+                                                                .indexOf(attemptRecord
+                                                                        .getRefusal()
+                                                                        .getDomain())
+                                                        > attempt.getDomainsList()
+                                                                .indexOf(envelope.from())));
             case ABORT ->
                 !isHonest(attempt)
                         || (origin.findHold(key) == null

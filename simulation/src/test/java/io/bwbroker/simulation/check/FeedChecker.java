@@ -120,7 +120,7 @@ final class FeedChecker {
             startS = findOwnExtraTime(old).map(time -> time.getStartS() + intent.getShiftS()).stream()
                     .reduce(startS, Math::max);
             if (startS > old.getStartS()
-                    && findOwnExtraTime(old).orElseThrow().getEndS() + intent.getShiftS() > old.getEndS()) {
+                    && findOwnExtraTime(old).orElseThrow().getEndS() + intent.getShiftS() != old.getEndS()) {
                 verify(replacement.getEndS() == old.getEndS(), "%s changes time that is not its own", replacement);
                 return;
             }

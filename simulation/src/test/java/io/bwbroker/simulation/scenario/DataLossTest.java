@@ -168,7 +168,8 @@ class DataLossTest {
 
         reserve("later", "d2", 1_000);
 
-        assertThat(listEvents(cursor)).extracting(Event::getRequestId).containsExactly("later");
+        // The deposits return the refusals, whose events are repeated like those of any recovered record.
+        assertThat(listEvents(cursor)).extracting(Event::getRequestId).containsExactly("r1", "r2", "r3", "later");
     }
 
     @Test
