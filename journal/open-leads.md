@@ -7,8 +7,6 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 | Feeds | One `ok` feed's last event was `unprotected`. Tightened admission rules refuse reroutes of booked feeds. |
 | Restores | A run of mixed calls with restores and rollbacks failed 22 checks, of which only a few were traced, to known losses. A restore shifts a feed's `created_at` by seconds, and `changed_by` can name an older change. |
 | Restores | An old copy of a carrier's directory would publish a retired CA again. A neighbour that is imported after `resume` is scanned while the domain serves. |
-| Notices | With eight outage notices for stuck commits, withdrawals and write-off notices may be lost. |
-| Removals | A last link can be removed while an ended reservation's outage credit is due. |
 | Audit | For released and ended reservations it now skips the checks of sites and links, even if nothing was removed. That is looser than operator-4 needs. |
 | Guards | Large bodies with unknown tokens could fill the buffer of callers that have not authenticated. |
 | Replicas | A single node's advice to delete the progress file may not work. `ForkDetector` has had no independent test on real nodes. |
@@ -20,3 +18,10 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 | Holds | `chaos rolled-back-disk-worst-case` once kept holds for 13.5 s, with a clean audit, at a load average of 70 to 90 on 32 cores. That resembles replica-8, but the cause was not traced. |
 | Money | A release that overtakes the withdrawal of an outage credits it until its declared end. |
 | Feeds | In one of four fault runs, the listing of feeds had a rerouted backup as `releasing`, and that of reservations as `released`. The reroute was 2 s old, so the two reads may have raced. |
+| Upgrades | `acceptance.rolling_upgrade` fails `check_charges`: once by a setup fee from `adc90eb`, and 18 times from `afa51d9`. The checker may know only the new credit rules. An `adc90eb` origin misstates `cost_micros` beside an upgraded carrier. |
+| Upgrades | The migration can drop a limit or labels that the replacement of a later part had set, or a backup's own destination. Its repair splits off a rebooking, which changes that feed's ID. It is skipped if a deposit precedes it. |
+| Restores | A deposit that precedes the recovery of older ones may leave a gap at a neighbour that lagged. Neighbours keep deposits without a quota. A waiting, rolled-back origin may commit an attempt that it had aborted. `earlier_refusals` differed in seed 232 of `RandomRollbackTest`. |
+| Terminations | A replacement behind an unrelated dead carrier, or an origin that keeps answering `deferred`, may block a termination for ever. |
+| Outages | At the size limit of the configuration, a changed outage may be stored without the withdrawal of the old one. |
+| Commands | A workbook's time format that ends in `KO`, `LT`, `UK` or `LOCAL` is an error, although `adc90eb` read it. Ditto marks that start in a short row hide the next row. A repair of a terminated extension also buys a released part of the backup. A row that was released elsewhere, deleted and added again stays `released`. |
+| Checks | `ChangeFaultTest` once had a reservation `releasing` after its replacement's 201, at a load average of 100. |
