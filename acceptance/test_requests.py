@@ -226,7 +226,6 @@ class RequestTest(ClusterTestCase):
         context = ssl.create_default_context(cafile=self.origin.ca_file)
         context.set_alpn_protocols(["h2"])
         address = flood.get_api_address(self.cluster.find_leader("a"))
-        body = json.dumps(self.create_body(mbps=1)).encode()
         with context.wrap_socket(socket.create_connection(address, 30), server_hostname=address[0]) as connection:
             connection.sendall(flood.PREFACE)
             unused_ids = itertools.count(1, 2)
@@ -234,15 +233,30 @@ class RequestTest(ClusterTestCase):
             for batch_size in [25] * 6 + [100]:
                 stream_ids = list(itertools.islice(unused_ids, batch_size))
                 with pause_nodes(self.cluster.list_nodes("c")):
-                    for stream_id in stream_ids:
-                        path = f"/v1/reservations/cancelled-{stream_id}"
-                        connection.sendall(flood.encode_put(stream_id, path, self.token, body))
-                    flood.exchange_ping(connection)
-                    connection.sendall(b"".join(map(flood.encode_cancellation, stream_ids)))
-                    flood.exchange_ping(connection)
+                    self.cancel_setups(connection, stream_ids)
                 for stream_id in stream_ids:
                     wait_until(
                         f"the setup of stream {stream_id} is confirmed",
                         lambda: self.origin.call_until_final("GET", f"cancelled-{stream_id}").body.get("outcome")
                         == "confirmed",
                     )
+
+            # So few setups never wait in the queue. They reach their deadline and the 202 without a stream.
+            stream_ids = list(itertools.islice(unused_ids, 4))
+            with pause_nodes(self.cluster.list_nodes("c")):
+                self.cancel_setups(connection, stream_ids)
+                time.sleep(6)
+                flood.exchange_ping(connection)
+            for stream_id in stream_ids:
+                wait_until(
+                    f"the setup of stream {stream_id} ends",
+                    lambda: self.assert_call(200, "GET", f"cancelled-{stream_id}")["outcome"] != "pending",
+                )
+
+    def cancel_setups(self, connection, stream_ids):
+        body = json.dumps(self.create_body(mbps=1)).encode()
+        for stream_id in stream_ids:
+            connection.sendall(flood.encode_put(stream_id, f"/v1/reservations/cancelled-{stream_id}", self.token, body))
+        flood.exchange_ping(connection)
+        connection.sendall(b"".join(map(flood.encode_cancellation, stream_ids)))
+        flood.exchange_ping(connection)

@@ -25,3 +25,4 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 | Outages | At the size limit of the configuration, a changed outage may be stored without the withdrawal of the old one. |
 | Commands | A workbook's time format that ends in `KO`, `LT`, `UK` or `LOCAL` is an error, although `adc90eb` read it. Ditto marks that start in a short row hide the next row. A repair of a terminated extension also buys a released part of the backup. A row that was released elsewhere, deleted and added again stays `released`. |
 | Checks | `ChangeFaultTest` once had a reservation `releasing` after its replacement's 201, at a load average of 100. |
+| Checks | A model reviewer judged these looser than before. `audit` skips the links of every past route, and accepts records of a customer without a token. `FeedChecker.checkIndirectReplacement` ignores the request in its two early returns. `CreditTest.delayedCommitChargesNoSecondTwice` has no tiers. `DeadCarrierChecker.awaitsResume` exempts holds after the resume too. |
