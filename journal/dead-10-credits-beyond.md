@@ -15,5 +15,9 @@ The leader logs that time after 2 s, so a later one covers it too (`CreditTest.w
 
 **Cost and limits.** Two records for each absence. One that begins during a failover or precedes a restore counts from the present leadership.
 
+**What stays open.** For a running feed on a, b, c with b dead, take two runs that differ only in when c writes b off. a receives the same signals in both, so it states the same credit for c. The ledger of c could be equal in
+both only if it ignored its write-off. The only times that both sides know are those of the reservation: its start makes delivered time free, and its end charges undelivered time. The loss of the session is no such time, since a partition
+can cut the two sides at different moments. The proof does not cover a federation with another route from a to c, but signals follow only the reservation's path.
+
 **Test.** `WriteOffTest.customerGetsTheCreditsOfTheCarriersBeyond`, `writeOffAfterARestoreKeepsTheDeliveredTime` and
 `writeOffCreditsAReservationThatEndedDuringTheAbsence`.

@@ -10,6 +10,9 @@
 
 **Fix.** A group that releases nothing may be confirmed, like a single request.
 
-**Cost and limits.** It stays open if the group replaces or releases something, or if a write-off has aborted one of its holds. The tester's script still fails.
+**Second fix.** For every other request with 410, the origin credits the difference after all, so the customer pays nothing. The tester's script passed with that.
 
-**Test.** `CreditTest.groupOfAWrittenOffOriginIsConfirmedUnlessItReplaces`.
+**What stays open.** The carriers still keep that price, now from the origin. The audit is unchanged, and so reports them and the origin. The script now requires the full credit of each carrier.
+That needs a second credit, or a durable confirmation of each group member in every domain, after which a lost confirmation would make a delivered feed free.
+
+**Test.** `CreditTest.groupOfAWrittenOffOriginIsConfirmedUnlessItReplaces` and `originCreditsWhatCarriersKeepOfAWrittenOffGroup`.

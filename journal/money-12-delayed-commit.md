@@ -12,4 +12,10 @@
 
 **Second fix.** That let a neighbour date a refund back. [money-21](money-21-verified-takeover.md) has the present rule.
 
-**Test.** `CreditTest.delayedCommitChargesNoSecondTwice`.
+**Third fix.** The carriers behind the last one that both paths share still charged the delay. They see the same signals whether the replacement exists or not, so no check can tell. Announcing the
+takeover within 60 s would not help: a dishonest neighbour could announce one for every feed. But it can already claim an outage, which credits more. So they accept the claim on the same terms, with a `claimed_disruption`
+finding. A new type of finding would make earlier releases reject the list.
+
+**Cost and limits.** A false claim of that kind is reported instead of refused. As before, what the replacement does not keep is refunded from the later time. A carrier that has terminated the reservation first accepts no claim.
+
+**Test.** `CreditTest.delayedCommitChargesNoSecondTwice`, which has refund tiers again, `claimedTakeoverIsRecovered` and `ReconcilerTest.claimedTakeoverIsAFinding`. `falseReplacementBackdatesNoRefund` is unchanged.

@@ -11,6 +11,6 @@
 **Fix.** The release time is bounded again. A domain adds the missed refund of the bandwidth and time that a verified replacement has charged too. It has either committed that replacement,
 or its downstream neighbour attests one in `RELEASED`. A write-off keeps its time only with a disruption that `reconcile` reports.
 
-**Cost and limits.** After a delay of over 60 s, what the replacement does not keep is refunded from the later time, as with a late release. So is everything in the carriers behind the last one that both paths share.
+**Cost and limits.** After a delay of over 60 s, what the replacement does not keep is refunded from the later time, as with a late release. The carriers behind the last one that both paths share accept the claim and report it ([money-12](money-12-delayed-commit.md)).
 
 **Test.** `CreditTest.falseReplacementBackdatesNoRefund` and `attestedCreditIsRecoveredFromDownstream`. `delayedCommitChargesNoSecondTwice` replaces `delayedCommitKeepsTheTimeOfTheTakeover`, which required the old time. It requires each amount and each domain's own time.

@@ -1,9 +1,10 @@
-"""D18, B4, B12: a running group that gets 410 at a returning origin stays charged.
+"""D18, B4, B12: a running group that gets 410 at a returning origin stays charged to that origin.
 
 Steps: a group with a replacement starts now. Origin a decides it, carrier g commits it, and a is killed before the answer of b.
 After 6 s both carriers write a off (not with --control). Origin a starts again, and the customer repeats the group.
 
-Expected: 201, or 410 with every charge credited in full. Actual: 410, and a bills the customer for the time until the write-offs.
+Expected: 201, or 410 with every charge credited in full. Actual: 410. The customer pays nothing, but b and g bill a for the time until
+the write-offs.
 Cause: a carrier that writes the origin off cannot tell whether the group was confirmed, and it writes only one credit.
 """
 
@@ -46,16 +47,18 @@ def check_credits(is_control):
         if status == 201:
             return True
         wait_until("a has all credits", lambda: len(federation.read_listing("a", "credits")) == 3)
-        charged_micros, credited_micros = (
+        own_micros, downstream_micros = (
             sum(
-                row["amount_micros"] + row["downstream_micros"]
+                sign * row[field]
+                for name, sign in (("charges", 1), ("credits", -1))
                 for row in federation.read_listing("a", name)
                 if not row["reservation_id"].endswith("/old")
             )
-            for name in ("charges", "credits")
+            for field in ("amount_micros", "downstream_micros")
         )
-        print(f"credits of the customer: expected {charged_micros}, got {credited_micros}")
-        return charged_micros == credited_micros
+        require(own_micros + downstream_micros == 0, f"the customer pays {own_micros + downstream_micros} micros")
+        print(f"net micros that a owes to b and g: expected 0, got {downstream_micros}")
+        return downstream_micros == 0
 
 
 run_script(check_credits)

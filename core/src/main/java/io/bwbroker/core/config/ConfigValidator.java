@@ -40,6 +40,9 @@ public final class ConfigValidator {
     private static final int MAX_NODES = 7;
     private static final int MAX_RATES = 64;
     private static final int MAX_RULES = 32;
+    /** What {@code Outage.withdrawn_at_s} adds at most, with a longer length prefix. */
+    private static final int WITHDRAWAL_BYTES = 8;
+
     private static final Pattern HOST = Pattern.compile("[A-Za-z0-9._:-]{1,253}");
     private static final Pattern SHA_256 = Pattern.compile("[0-9a-f]{64}");
 
@@ -58,6 +61,10 @@ public final class ConfigValidator {
     public static DomainConfig validateChange(String domainId, DomainConfig config, ConfigChange change) {
         DomainConfig changed = ConfigEditor.applyChange(domainId, config, change);
         checkSize(changed);
+        int requiredBytes = computeRequiredBytes(changed);
+        if (requiredBytes > Limits.MAX_CONFIG_BYTES && requiredBytes > computeRequiredBytes(config)) {
+            checkRange("configuration size in bytes", requiredBytes, 0, Limits.MAX_CONFIG_BYTES);
+        }
         DomainDescriptor own = ConfigEditor.getOwnDescriptor(domainId, changed.getDirectory());
         Predicate<String> isOwnLink = linkId -> config.getCapacitiesList().stream()
                 .anyMatch(capacity -> capacity.getId().equals(linkId));
@@ -140,6 +147,15 @@ public final class ConfigValidator {
 
     private static void checkSize(DomainConfig config) {
         checkRange("configuration size in bytes", config.getSerializedSize(), 0, Limits.MAX_CONFIG_BYTES);
+    }
+
+    /** Returns the size of {@code config} after the withdrawal of all its outages, which must never be rejected. */
+    private static int computeRequiredBytes(DomainConfig config) {
+        return config.getSerializedSize()
+                + WITHDRAWAL_BYTES
+                        * config.getOutagesList().stream()
+                                .mapToInt(outage -> outage.hasWithdrawnAtS() ? 0 : 1)
+                                .sum();
     }
 
     private static void validateTermFields(Terms terms) {

@@ -83,11 +83,13 @@ public final class OutageHandler {
                 .setSerial(configChanges.createOutageSerial())
                 .setDeclaredAtS(environment.getDomainTimeMs() / 1000)
                 .build();
-        configChanges.append(
-                actor, ConfigChange.newBuilder().setPutOutage(outage).build());
-        if (existing != null) {
-            appendWithdrawal(actor, existing);
-        }
+        reader.log().appendAtomically(() -> {
+            configChanges.append(
+                    actor, ConfigChange.newBuilder().setPutOutage(outage).build());
+            if (existing != null) {
+                appendWithdrawal(actor, existing);
+            }
+        });
         announcer.announce(List.of(outage), "");
         getOutage(request.getId(), call);
     }

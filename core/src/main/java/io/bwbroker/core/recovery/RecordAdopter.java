@@ -288,6 +288,8 @@ record RecordAdopter(
         AttemptRecord released = attemptRecord.toBuilder()
                 .setReleasedAtS(timesS.getFirst())
                 .setCreditPending(!record.isCredited())
+                .setClaimedTakeoverS(record.ownRelease().getClaimedTakeoverS())
+                .setRefundsTotal(record.ownRelease().getRefundsTotal())
                 .addAllDownstreamReleasedAtS(
                         timesS.stream().distinct().count() == 1 ? List.of() : timesS.subList(1, timesS.size()))
                 .clearExtraCreditsMicros()

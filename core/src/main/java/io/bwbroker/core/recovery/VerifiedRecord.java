@@ -59,6 +59,7 @@ record VerifiedRecord(
                         .addDisruptions(Disruptions.markUnconfirmed(
                                 writeOff, local.attempt().getStartS()))
                         .setAbandoned(true)
+                        .setRefundsTotal(true)
                         .build());
     }
 

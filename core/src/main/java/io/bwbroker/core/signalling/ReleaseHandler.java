@@ -72,7 +72,8 @@ record ReleaseHandler(
                 : findCommittedReplacement(hold);
         AttemptRecord.Builder released = attemptRecord.toBuilder()
                 .setReleasedAtS(selectReleaseTimeS(local, hold, signal))
-                .setCreditDeferred(signal.getCreditDeferred());
+                .setCreditDeferred(signal.getCreditDeferred())
+                .setRefundsTotal(record.getReservation().getNeverConfirmed());
         if (signal.hasReplacementAttempt()) {
             released.setReplacementAttempt(signal.getReplacementAttempt()).setReplacementVerified(replacement != null);
         }
@@ -498,6 +499,7 @@ record ReleaseHandler(
                 .build();
         ReleaseReceipt.Builder receipt = local.isLast() ? describeCause(local, credited) : ReleaseReceipt.newBuilder();
         receipt.addAllClaimedDisruptions(listClaimedDisruptions(local, credited))
+                .setClaimedTakeoverS(credited.getClaimedTakeoverS())
                 .addAllReleaseTimesS(Billing.listReleaseTimesS(credited))
                 .addAllExtraCreditsMicros(credited.getExtraCreditsMicrosList());
         credited = addReceipts(local, credited, answer.getReceiptsList())
@@ -579,15 +581,17 @@ record ReleaseHandler(
                         .addAllReleaseReceipts(sender.limitReceipts(local, receipts))
                         .build(),
                 disruptions);
-        if (replacement != null) {
-            attemptRecord = Billing.addTakeoverCredit(attemptRecord, replacement.getAttempt());
-        }
+        attemptRecord = replacement == null
+                ? Takeovers.applyClaim(attemptRecord, local)
+                : Billing.addTakeoverCredit(attemptRecord, replacement.getAttempt());
         // The last domain's receipt proves its credit, unless it says otherwise.
         if (!pending || !local.isLast() || (attemptRecord.getCreditDeferred() && replacement == null)) {
             ReleaseReceipt receipt = (local.isOrigin()
                             ? describeOriginCause(attemptRecord, replacement, record)
                             : describeCause(local, attemptRecord))
                     .setReplaced(replacement != null)
+                    .setClaimedTakeoverS(attemptRecord.getClaimedTakeoverS())
+                    .setRefundsTotal(attemptRecord.getRefundsTotal())
                     .addAllClaimedDisruptions(pending ? List.of() : listClaimedDisruptions(local, attemptRecord))
                     .addReleaseTimesS(attemptRecord.getReleasedAtS())
                     .setCreditDeferred(pending && local.isLast())

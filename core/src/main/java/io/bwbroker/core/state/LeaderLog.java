@@ -131,8 +131,11 @@ public final class LeaderLog {
     public PendingEntry appendAtomically(Runnable appender) {
         PendingEntry entry = getOpenEntry();
         atomic = true;
-        appender.run();
-        atomic = false;
+        try {
+            appender.run();
+        } finally {
+            atomic = false;
+        }
         return entry;
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.bwbroker.core.admission.RuleSet;
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.proto.AddLink;
 import io.bwbroker.proto.Admission;
 import io.bwbroker.proto.AdmissionRule;
@@ -18,6 +19,7 @@ import io.bwbroker.proto.Link;
 import io.bwbroker.proto.LinkCapacity;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.NodeAddress;
+import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Terms;
 import java.util.Collections;
 import java.util.List;
@@ -97,6 +99,36 @@ class ConfigValidatorTest {
                 .hasMessageContaining("adds a CA");
         assertThat(ConfigEditor.applyChange("a", CONFIG, change).getDirectory().getDomains(1))
                 .isEqualTo(otherAuthority);
+    }
+
+    @Example
+    void withdrawalOfAnAcceptedOutageFitsTheSizeLimit() {
+        DomainConfig config = ConfigEditor.applyChange("a", CONFIG, ADD_SITE);
+        Outage outage = Outage.newBuilder()
+                .setId("cut")
+                .setLink("site")
+                .setSerial(1)
+                .setEndS(Limits.MAX_TIME_S)
+                .build();
+        ConfigChange declaration =
+                ConfigChange.newBuilder().setPutOutage(outage).build();
+        ConfigChange withdrawal = ConfigChange.newBuilder()
+                .setPutOutage(outage.toBuilder().setWithdrawnAtS(Limits.MAX_TIME_S))
+                .build();
+        int rejectedCount = 0;
+        int caseCount = 64;
+        for (int freeBytes = 0; freeBytes < caseCount; freeBytes++) {
+            String padding = "x".repeat(Limits.MAX_CONFIG_BYTES - config.getSerializedSize() - freeBytes);
+            DomainConfig padded = config.toBuilder()
+                    .addCredentials(Credential.newBuilder().setId(padding))
+                    .build();
+            if (catchThrowable(() -> ConfigValidator.validateChange("a", padded, declaration)) != null) {
+                rejectedCount++;
+            } else {
+                ConfigValidator.validateChange("a", ConfigEditor.applyChange("a", padded, declaration), withdrawal);
+            }
+        }
+        assertThat(rejectedCount).isStrictlyBetween(0, caseCount);
     }
 
     private static ConfigChange createChange(Random random) {

@@ -133,6 +133,12 @@ final class Findings {
                                 credit,
                                 Math.max(0, attemptRecord.getReleasedAtS() - claim.getStartS()))
                         .setDisruption(claim.toBuilder().clearReason())));
+        if (!localIsUpstream && attemptRecord.getClaimedTakeoverS() != 0) {
+            addFinding(createFinding(
+                    Finding.Type.CLAIMED_DISRUPTION,
+                    credit,
+                    attemptRecord.getReleasedAtS() - attemptRecord.getClaimedTakeoverS()));
+        }
     }
 
     /** Returns whether this domain has a record of {@code claim} that covers its whole interval. */

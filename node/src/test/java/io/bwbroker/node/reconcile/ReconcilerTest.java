@@ -11,17 +11,21 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.node.json.Json;
 import io.bwbroker.node.security.Signatures;
+import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.LedgerEntry;
+import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.StateHeader;
 import io.bwbroker.proto.reconcile.Account;
 import io.bwbroker.proto.reconcile.BorderEntry;
 import io.bwbroker.proto.reconcile.Finding;
+import io.bwbroker.proto.reconcile.FindingList;
 import io.bwbroker.proto.reconcile.InFlightClaim;
 import io.bwbroker.proto.reconcile.Mismatch;
 import io.bwbroker.proto.reconcile.PartySignature;
@@ -275,6 +279,46 @@ class ReconcilerTest {
                             .isEqualTo(createFinding(Finding.Type.CLAIMED_DISRUPTION, 900)
                                     .setDisruption(claim)
                                     .build()));
+        }
+    }
+
+    /** a names a replacement that has taken over 15 minutes ago, and that passes neither b nor c. */
+    @Test
+    void claimedTakeoverIsAFinding() throws IOException {
+        ByteString key = ((Reply.Success<Reservation>) awaitResult(federation.reserve(CUSTOMER, "stalled", "a", "c")))
+                .value()
+                .getAttempt();
+        Attempt replacement = Attempt.parseFrom(key).toBuilder()
+                .setDomains(1, "x")
+                .setDomains(2, "y")
+                .build();
+        federation.signalLoss = (receiverId, signal) -> {
+            boolean honest = signal.getType() == Signal.Type.RELEASE
+                    && signal.getReplacementAttempt().isEmpty();
+            if (honest) {
+                federation.deliverSignal(
+                        "a",
+                        receiverId,
+                        signal.toBuilder()
+                                .setReplacementAttempt(replacement.toByteString())
+                                .build());
+            }
+            return honest;
+        };
+        federation.clockOffsetMs = 900_000;
+        federation.release(CUSTOMER, "stalled", "a");
+        awaitEntry("a", Table.CREDIT, 1);
+
+        Statement statement = federation.reconcile("b", "c");
+
+        assertThat(Statements.isAgreed(statement)).isTrue();
+        assertThat(statement.getInitiatorFindings().getFindingsList()).isEmpty();
+        for (FindingList list : List.of(
+                statement.getResponderFindings(), federation.reconcile("b", "a").getInitiatorFindings())) {
+            assertThat(list.getFindingsList())
+                    .extracting(finding -> finding.toBuilder().clearMicros().build())
+                    .containsExactly(
+                            createFinding(Finding.Type.CLAIMED_DISRUPTION, 900).build());
         }
     }
 

@@ -70,7 +70,8 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId, boole
     private void checkProgress(boolean exemptsCrossing) {
         Map<DomainModel, List<String>> earlierIds = new HashMap<>();
         if (thorough) {
-            checkHoldsEnd(exemptsCrossing, CheckedFederation.HOLD_RELEASE_TIMEOUT_MS);
+            checkHoldsEnd(
+                    exemptsCrossing, /* precedesResume= */ exemptsCrossing, CheckedFederation.HOLD_RELEASE_TIMEOUT_MS);
         } else {
             checked.federation().getScheduler().runForMs(CheckedFederation.HOLD_RELEASE_TIMEOUT_MS);
         }
@@ -82,7 +83,7 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId, boole
         }
         long holdTimeoutMs = thorough ? CheckedFederation.HOLD_RELEASE_TIMEOUT_MS : SETTLE_MS;
         for (long elapsedMs = 0; elapsedMs < SETTLE_MS; elapsedMs += holdTimeoutMs) {
-            checkHoldsEnd(exemptsCrossing, holdTimeoutMs);
+            checkHoldsEnd(exemptsCrossing, /* precedesResume= */ false, holdTimeoutMs);
         }
         for (DomainModel domain : listLiveDomains()) {
             for (String id : earlierIds.get(domain)) {
@@ -102,7 +103,7 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId, boole
     }
 
     /** Requires that every present hold is gone after {@code timeoutMs}. */
-    private void checkHoldsEnd(boolean exemptsCrossing, long timeoutMs) {
+    private void checkHoldsEnd(boolean exemptsCrossing, boolean precedesResume, long timeoutMs) {
         Map<DomainModel, List<Hold>> earlierHolds = new HashMap<>();
         listLiveDomains().forEach(domain -> earlierHolds.put(domain, domain.listHolds()));
         checked.federation().getScheduler().runForMs(timeoutMs);
@@ -110,7 +111,8 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId, boole
             for (Hold hold : earlierHolds.get(domain)) {
                 verify(
                         domain.findHold(hold.getAttempt()) == null
-                                || (exemptsCrossing && (crossesDeadDomain(hold.getAttempt()) || awaitsResume(hold))),
+                                || (exemptsCrossing && crossesDeadDomain(hold.getAttempt()))
+                                || (precedesResume && awaitsResume(hold)),
                         "%s keeps %s",
                         domain.getId(),
                         hold);

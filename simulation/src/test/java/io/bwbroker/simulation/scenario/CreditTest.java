@@ -14,12 +14,15 @@ import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LedgerEntry;
+import io.bwbroker.proto.Path;
+import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.Envelope;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,15 +53,33 @@ class CreditTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void delayedCommitChargesNoSecondTwice(boolean movesPath) {
-        removeTiers();
+    @CsvSource(textBlock = """
+            d3-destination, l0 l1 l2, 100
+            d3-destination, l0 l1 l2, 50
+            d3-destination, l0 l1 l2, 0
+            d3-destination, in out, 100
+            d3-destination, in out, 50
+            d3-destination, in out, 0
+            t-destination, in, 100
+            t-destination, in, 50
+            d1-destination, l0, 100
+            d1-destination, l0, 50
+            """)
+    void delayedCommitChargesNoSecondTwice(String destination, String linkIds, int refundPercent) {
+        if (refundPercent == 100) {
+            removeTiers();
+        } else {
+            setRefundPercent(refundPercent);
+        }
         scenario.reserve("old", scenario.createRequest(-60));
         base.federation
                 .getNetwork()
                 .setInterceptor(envelope -> envelope.signal().getType() == Signal.Type.COMMIT);
         scenario.startRequest(
-                "new", createReplacement("old").setPath(movesPath ? BYPASS_PATH : WriteOffScenario.CHAIN_PATH));
+                "new",
+                createReplacement("old")
+                        .setDestination(destination)
+                        .setPath(Path.newBuilder().addAllLinks(List.of(linkIds.split(" ")))));
         base.runForMs(70_000);
 
         deliverAllSignals();
@@ -66,11 +87,12 @@ class CreditTest {
         long takeoverS = scenario.getReservation("new").getStartS();
         for (String domainId : CHAIN) {
             LedgerEntry credit = scenario.listCredits(domainId, "old").getFirst();
-            long feeMicros = scenario.listCharges(domainId, "new").isEmpty() ? 0 : getFeeMicros(domainId);
-            long unusedS = scenario.getReservation("old").getEndS() - takeoverS;
-            assertThat(credit.getAmountMicros())
-                    .as(domainId)
-                    .isCloseTo(feeMicros + scenario.computeUsageMicros(domainId, unusedS), within(1L));
+            long unusedMicros = scenario.computeUsageMicros(
+                    domainId, scenario.getReservation("old").getEndS() - takeoverS);
+            long expectedMicros = scenario.listCharges(domainId, "new").isEmpty()
+                    ? unusedMicros * refundPercent / 100
+                    : getFeeMicros(domainId) + unusedMicros;
+            assertThat(credit.getAmountMicros()).as(domainId).isCloseTo(expectedMicros, within(1L));
             assertThat(credit.getBillingTimeS())
                     .as(domainId)
                     .isEqualTo(domainId.equals("d0") ? takeoverS : credit.getTimeMs() / 1000);
@@ -257,6 +279,38 @@ class CreditTest {
         assertThat(scenario.getReservation("old").getPhase()).isEqualTo(Reservation.Phase.CONFIRMED);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void originCreditsWhatCarriersKeepOfAWrittenOffGroup(boolean restoresOrigin) {
+        scenario.reserve(
+                "old",
+                scenario.createRequest(-600).setDestination("d0-destination").clearPath());
+        Snapshot snapshot = base.createSnapshot("d0");
+        base.dropSignals("d1", "d0", Signal.Type.COMMITTED);
+        startGroup(scenario.createRequest(-600).setReplaces("old"));
+        base.stop("d0");
+        base.runForMs(30_000);
+        scenario.writeOff("d1", "d0");
+        scenario.restart("d0");
+        deliverAllSignals();
+
+        if (restoresOrigin) {
+            base.restore("d0", snapshot);
+            base.startAndResume("d0");
+            deliverAllSignals();
+        }
+
+        Reservation feed = scenario.getReservation("feed");
+        assertThat(feed.getNeverConfirmed()).isTrue();
+        assertThat(scenario.getNetMicros("d1", "feed")).isPositive();
+        assertThat(CHAIN.stream()
+                        .mapToLong(domainId -> scenario.getNetMicros(domainId, "feed"))
+                        .sum())
+                .isZero();
+        assertThat(feed.getHopsList().stream().mapToLong(Hop::getCreditMicros).sum())
+                .isEqualTo(feed.getTotalMicros());
+    }
+
     @Test
     void terminationWaitsForADecidedReplacement() {
         Reservation old = scenario.reserve("old", scenario.createRequest(600));
@@ -434,6 +488,31 @@ class CreditTest {
         assertThat(scenario.getNetMicros("d1", "old")).isEqualTo(expectedMicros);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"d1", "d3"})
+    void claimedTakeoverIsRecovered(String domainId) {
+        removeTiers();
+        Reservation old = scenario.reserve("old", scenario.createRequest(-60));
+        Snapshot snapshot = base.createSnapshot(domainId);
+        base.dropSignals("d0", "t", Signal.Type.COMMIT);
+        scenario.startRequest(
+                "new",
+                createReplacement("old")
+                        .setDestination("t-destination")
+                        .setPath(Path.newBuilder().addLinks("in")));
+        base.runForMs(70_000);
+        deliverAllSignals();
+        long expectedMicros = scenario.getNetMicros(domainId, "old");
+
+        base.restore(domainId, snapshot);
+        base.startAndResume(domainId);
+
+        assertThat(scenario.getNetMicros(domainId, "old")).isEqualTo(expectedMicros);
+        assertThat(scenario.listCredits(domainId, "old"))
+                .extracting(LedgerEntry::getDisruptedAttempt)
+                .containsExactly(old.getAttempt());
+    }
+
     /** The last outages of the longer series are adjacent, so that their hull has no gap. */
     @ParameterizedTest
     @ValueSource(ints = {14, 70})
@@ -489,6 +568,17 @@ class CreditTest {
                 id,
                 ConfigChange.newBuilder()
                         .setSetTerms(base.federation.getSpec().editTerms(id).clearRefundTiers())));
+    }
+
+    private void setRefundPercent(int refundPercent) {
+        CHAIN.forEach(id -> base.changeConfig(
+                id,
+                ConfigChange.newBuilder()
+                        .setSetTerms(base.federation
+                                .getSpec()
+                                .editTerms(id)
+                                .clearRefundTiers()
+                                .addRefundTiers(RefundTier.newBuilder().setRefundPercent(refundPercent)))));
     }
 
     private long getFeeMicros(String domainId) {

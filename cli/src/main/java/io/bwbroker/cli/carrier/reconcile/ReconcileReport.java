@@ -83,7 +83,7 @@ final class ReconcileReport {
             case "late_charge" -> "commits long after their billing time, as after an outage or a restore";
             case "late_release" -> "releases that it has dated later than it was asked to, as after an outage";
             case "claimed_disruption" ->
-                "credits beyond the refund tiers, for disruptions that it has reported or relayed";
+                "credits beyond the refund tiers, for disruptions or replacements that it has reported or relayed";
             default -> type;
         };
         output.println(Formats.escapeControlCharacters(finding.path("reporter").asText() + " reports of "
@@ -95,7 +95,7 @@ final class ReconcileReport {
             table.addRow(
                     reservation.path("reservation_id").asText(),
                     hasClaims
-                            ? formatClaim(reservation.path("disruption"))
+                            ? formatClaim(reservation)
                             : reservation.path("delay_s").asLong() + " s",
                     reservation.has("mbps")
                             ? reservation.path("mbps").asLong() + " Mbps"
@@ -104,7 +104,11 @@ final class ReconcileReport {
         table.print(output, "  ");
     }
 
-    private static String formatClaim(JsonNode disruption) {
+    private static String formatClaim(JsonNode reservation) {
+        JsonNode disruption = reservation.get("disruption");
+        if (disruption == null) {
+            return "replacement from " + reservation.path("delay_s").asLong() + " s before the release";
+        }
         return disruption.path("domain").asText() + ": "
                 + (disruption.has("link")
                         ? "outage of " + disruption.path("link").asText()

@@ -164,7 +164,7 @@ public final class Billing {
     public static long[] computeRefundsMicros(AttemptRecord attemptRecord) {
         Hold hold = attemptRecord.getHold();
         List<Long> timesS = listReleaseTimesS(attemptRecord);
-        return IntStream.range(0, timesS.size())
+        long[] refundsMicros = IntStream.range(0, timesS.size())
                 .mapToLong(index -> {
                     Offer offer = index == 0 ? hold.getOffer() : attemptRecord.getDownstreamOffers(index - 1);
 
@@ -174,6 +174,13 @@ public final class Billing {
                                     + getExtraCreditMicros(attemptRecord, index));
                 })
                 .toArray();
+        if (attemptRecord.getRefundsTotal()) {
+            // A carrier that has written the origin off keeps the price of the time until then.
+            refundsMicros[0] = hold.getOffer().getPriceMicros()
+                    + sumPrices(attemptRecord.getDownstreamOffersList())
+                    - Arrays.stream(refundsMicros).skip(1).sum();
+        }
+        return refundsMicros;
     }
 
     /** {@code attemptRecord} has its release time set. */
@@ -186,7 +193,7 @@ public final class Billing {
         if (attemptRecord.getDownstreamReleasedAtSCount() > 0) {
             credit.setDownstreamBillingTimeS(attemptRecord.getDownstreamReleasedAtS(0));
         }
-        if (isDisrupted(attemptRecord)) {
+        if (isDisrupted(attemptRecord) || attemptRecord.getClaimedTakeoverS() != 0) {
             credit.setDisruptedAttempt(attemptRecord.getHold().getAttempt());
         }
         return credit.build();
