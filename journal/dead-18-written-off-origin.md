@@ -15,4 +15,6 @@
 **What stays open.** The carriers still keep that price, now from the origin. The audit is unchanged, and so reports them and the origin. The script now requires the full credit of each carrier.
 That needs a second credit, or a durable confirmation of each group member in every domain, after which a lost confirmation would make a delivered feed free.
 
+A model tester of the core showed the same beyond a dead transit carrier, for any request. There the origin already presumes the full credit.
+
 **Test.** `CreditTest.groupOfAWrittenOffOriginIsConfirmedUnlessItReplaces` and `originCreditsWhatCarriersKeepOfAWrittenOffGroup`.

@@ -10,6 +10,7 @@
 
 **Fix.** The origin's interim answer restarts the carrier's timeout. That answer now differs from the notice in a field that earlier releases keep; they drop its flags, and took it for the final one.
 
-**Cost and limits.** The termination stays at 202 while that commit is stalled. A dishonest upstream neighbour can claim one.
+**Cost and limits.** The termination stays at 202 while that commit is stalled. A dishonest upstream neighbour can claim one, and pays for the allocation meanwhile. Behind a dead carrier, its write-off ends the wait
+(`CreditTest.terminationFollowsTheWriteOffOfAStalledReplacement`). A time limit would let both the termination and the replacement succeed while the origin is reachable.
 
 **Test.** `CreditTest.terminationWaitsForADecidedReplacement`.

@@ -157,7 +157,8 @@ final class Release extends Operation {
             Reservation stored = Objects.requireNonNull(log.findReservation(key));
             if (!Disruptions.isTermination(outage)
                     && !stored.getNeverConfirmed()
-                    && !stored.getDisruptionsList().contains(outage)) {
+                    && stored.getDisruptionsList().stream()
+                            .noneMatch(known -> Disruptions.hasSameCause(known, outage))) {
                 Reservation impaired = stored.toBuilder().addDisruptions(outage).build();
                 log.append(coordinator.getFeeds().createOutageRecord(impaired, outage, /* isNew= */ true));
             }
@@ -227,8 +228,9 @@ final class Release extends Operation {
         Reservation.Builder credited = reservation.toBuilder();
         // RELEASED or a recovery may have brought further ones.
         credited.clearDisruptions()
-                .addAllDisruptions(
-                        Disruptions.merge(reservation.getDisruptionsList(), attemptRecord.getDisruptionsList()));
+                .addAllDisruptions(Disruptions.applyWithdrawals(
+                        Disruptions.merge(reservation.getDisruptionsList(), attemptRecord.getDisruptionsList()),
+                        attemptRecord.getDisruptionsList()));
         long[] refundsMicros = Billing.computeRefundsMicros(attemptRecord);
         List<Long> timesS = Billing.listReleaseTimesS(attemptRecord);
         for (int i = 0; i < refundsMicros.length; i++) {

@@ -175,18 +175,21 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                 && record.getDisruptionsList().stream().allMatch(SignalValidator::isValidDisruption)
                 && SignalValidator.areValidCredits(record.getExtraCreditsMicrosList(), downstreamOffers.size())) {
             timesS.addAll(record.getReleaseTimesSList());
-            AttemptRecord released = Billing.mergeDisruptions(
+            AttemptRecord released = Billing.mergeAnswer(
                     AttemptRecord.newBuilder()
                             .setHold(Hold.newBuilder()
                                     .setAllocation(local.createAllocation())
                                     .setOffer(receipt.getOffer()))
                             .setReleasedAtS(timesS.getFirst())
                             .setReplacementAttempt(ownRelease.getReplacementAttempt())
+                            .setAcceptsWithdrawals(ownRelease.getAcceptsWithdrawals())
                             .addAllExtraCreditsMicros(extraCreditsMicros)
                             .addAllDisruptions(ownRelease.getDisruptionsList())
                             .build(),
                     Disruptions.filterReported(
-                            record.getDisruptionsList(), local.attempt(), local.isOrigin() ? timesS.getFirst() : 0));
+                            record.getDisruptionsList(), local.attempt(), local.isOrigin() ? timesS.getFirst() : 0),
+                    local.attempt(),
+                    local.index());
             extraCreditsMicros = Billing.addDownstreamCredits(
                             Takeovers.applyAttestation(released, domainId, record.getTakeoverS()),
                             record.getExtraCreditsMicrosList())

@@ -290,6 +290,7 @@ record RecordAdopter(
                 .setCreditPending(!record.isCredited())
                 .setClaimedTakeoverS(record.ownRelease().getClaimedTakeoverS())
                 .setRefundsTotal(record.ownRelease().getRefundsTotal())
+                .setAcceptsWithdrawals(record.ownRelease().getAcceptsWithdrawals())
                 .addAllDownstreamReleasedAtS(
                         timesS.stream().distinct().count() == 1 ? List.of() : timesS.subList(1, timesS.size()))
                 .clearExtraCreditsMicros()

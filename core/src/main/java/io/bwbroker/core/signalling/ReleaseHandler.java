@@ -78,6 +78,14 @@ record ReleaseHandler(
             released.setReplacementAttempt(signal.getReplacementAttempt()).setReplacementVerified(replacement != null);
         }
         List<Disruption> disruptions = collectDisruptions(local, released.build(), signal, replacement == null);
+        if (signal.getReplacementAttempt().isEmpty()
+                && replacement == null
+                && (local.isOrigin()
+                        ? Disruptions.acceptsWithdrawals(record.getReservation())
+                        : signal.getAcceptsWithdrawals())) {
+            released.setAcceptsWithdrawals(true);
+            disruptions = Disruptions.applyWithdrawals(disruptions, listWithdrawals(released.getReleasedAtS()));
+        }
         continueRelease(
                 local, freeAllocation(local, released, disruptions, signal.getReceiptsList(), replacement, record));
     }
@@ -133,6 +141,14 @@ record ReleaseHandler(
             disruptions.add(termination.getDisruption());
         }
         return disruptions;
+    }
+
+    /** Returns the outages that this domain has withdrawn before {@code releasedAtS}, and of which an origin may not know that yet. */
+    private List<Disruption> listWithdrawals(long releasedAtS) {
+        return state.getConfig().getMessage().getOutagesList().stream()
+                .filter(outage -> outage.hasWithdrawnAtS() && outage.getWithdrawnAtS() < releasedAtS)
+                .map(outage -> Disruptions.createDisruption(state.getDomainId(), outage))
+                .toList();
     }
 
     /** Returns the hold of {@code attempt} if this domain has committed it as the replacement of {@code old}, or else null. */
@@ -366,6 +382,7 @@ record ReleaseHandler(
                         createSignal(Signal.Type.RELEASE, local), released.getDisruptionsList())
                 .setReleasedAtS(released.getReleasedAtS())
                 .setCreditDeferred(isCreditDeferred(local, released))
+                .setAcceptsWithdrawals(released.getAcceptsWithdrawals() && released.getCreditPending())
                 .addAllReceipts(sender.limitReceipts(local, released.getReleaseReceiptsList()));
         if (released.hasReplacementAttempt()) {
             signal.setReplacementAttempt(released.getReplacementAttempt());
@@ -437,7 +454,7 @@ record ReleaseHandler(
                     Disruptions.listDisruptions(signal),
                     local.attempt(),
                     local.isOrigin() ? attemptRecord.getReleasedAtS() : 0);
-            AttemptRecord merged = Billing.mergeDisruptions(attemptRecord, reported);
+            AttemptRecord merged = Billing.mergeAnswer(attemptRecord, reported, local.attempt(), local.index());
             appendCredit(local, Takeovers.applyAttestation(merged, local.getDomain(), signal.getTakeoverS()), signal);
         } else {
             sendReleased(local, clearPresumption(local, attemptRecord, signal.getReceiptsList()));
@@ -592,6 +609,7 @@ record ReleaseHandler(
                     .setReplaced(replacement != null)
                     .setClaimedTakeoverS(attemptRecord.getClaimedTakeoverS())
                     .setRefundsTotal(attemptRecord.getRefundsTotal())
+                    .setAcceptsWithdrawals(attemptRecord.getAcceptsWithdrawals())
                     .addAllClaimedDisruptions(pending ? List.of() : listClaimedDisruptions(local, attemptRecord))
                     .addReleaseTimesS(attemptRecord.getReleasedAtS())
                     .setCreditDeferred(pending && local.isLast())

@@ -176,6 +176,41 @@ class CreditTest {
                 .containsExactly(Event.Type.CONFIRMED, Event.Type.IMPAIRED, Event.Type.RELEASED);
     }
 
+    /** With a positive {@code startOffsetS}, the outage is withdrawn before its start. */
+    @ParameterizedTest
+    @CsvSource({"-100, ''", "-100, d0", "-100, d1", "-100, d3", "10, ''", "10, d0", "10, d1"})
+    void releaseCollectsTheWithdrawalWhoseNoticeItOvertakes(long startOffsetS, String restoredId) {
+        removeTiers();
+        Reservation feed = scenario.reserve("feed", scenario.createRequest(-600));
+        long startS = scenario.getNowS() + startOffsetS;
+        scenario.declareOutage("d3", "cut", "d3-destination", startS, feed.getEndS());
+        Snapshot snapshot = restoredId.isEmpty() ? null : base.createSnapshot(restoredId);
+        base.dropSignals("d1", "d0", Signal.Type.DISRUPTED);
+        long outageS = Math.max(0, scenario.getNowS() - startS);
+        scenario.withdrawOutage("d3", "cut");
+        base.runForMs(30_000);
+
+        Reservation released = base.await(scenario.startRelease("feed")).getValue();
+
+        deliverAllSignals();
+        if (snapshot != null) {
+            base.restore(restoredId, snapshot);
+            base.startAndResume(restoredId);
+        }
+        assertThat(scenario.getReservation("feed").getDisruptionsList())
+                .extracting(Disruption::getEndS)
+                .containsExactly(startS + outageS);
+        long deliveredS = released.getReleasedAtS() - feed.getStartS() - outageS;
+        for (String domainId : CHAIN) {
+            assertThat(scenario.getNetMicros(domainId, "feed"))
+                    .as(domainId)
+                    .isCloseTo(
+                            scenario.computeUsageMicros(domainId, deliveredS)
+                                    + (outageS == 0 ? getFeeMicros(domainId) : 0),
+                            within(1L));
+        }
+    }
+
     @Test
     void outageThatIsDeclaredAfterTheReleaseIsNotCredited() {
         Reservation feed = scenario.reserve("feed", scenario.createRequest(600));
@@ -325,6 +360,21 @@ class CreditTest {
         base.runForMs(2_000);
         assertThat(scenario.getHistory("d2").findAttemptRecord(old.getAttempt()).hasReleasedAtS())
                 .isTrue();
+    }
+
+    @Test
+    void terminationFollowsTheWriteOffOfAStalledReplacement() {
+        scenario.reserve("old", scenario.createRequest(600));
+        base.dropSignals("d0", "t", Signal.Type.COMMIT);
+        scenario.startRequest("new", createReplacement("old").setPath(BYPASS_PATH));
+        base.stop("t");
+        assertThat(base.await(scenario.startTermination("d2", "old")).getValue().getComplete())
+                .isFalse();
+
+        scenario.writeOff("d0", "t");
+
+        deliverAllSignals();
+        assertDeliveredTime("old", 0);
     }
 
     @Test

@@ -75,6 +75,26 @@ public final class Billing {
         return getExtraCreditMicros(credited, 0) >= getExtraCreditMicros(merged, 0) ? credited : merged;
     }
 
+    /** As {@link #mergeDisruptions}, for the complete list of the downstream neighbour, in which a domain after {@code index} may have ended its outage. */
+    public static AttemptRecord mergeAnswer(
+            AttemptRecord released, List<Disruption> reported, Attempt attempt, int index) {
+        List<Disruption> later = reported.stream()
+                .filter(outage -> !Disruptions.isTermination(outage)
+                        && attempt.getDomainsList().indexOf(outage.getDomain()) > index)
+                .toList();
+        if (!released.getAcceptsWithdrawals() || later.isEmpty()) {
+            return mergeDisruptions(released, reported);
+        }
+        // Without a replacement, only disruptions give an extra credit.
+        return mergeDisruptions(
+                released.toBuilder()
+                        .clearExtraCreditsMicros()
+                        .clearDisruptions()
+                        .addAllDisruptions(Disruptions.applyWithdrawals(released.getDisruptionsList(), later))
+                        .build(),
+                reported);
+    }
+
     private static long getExtraCreditMicros(AttemptRecord attemptRecord, int index) {
         return index < attemptRecord.getExtraCreditsMicrosCount() ? attemptRecord.getExtraCreditsMicros(index) : 0;
     }

@@ -113,6 +113,25 @@ public final class Disruptions {
         return merged;
     }
 
+    /** Returns whether {@code releasing} has an outage whose credit may still shrink. The limits of a replacement or a group have counted on it. */
+    public static boolean acceptsWithdrawals(Reservation releasing) {
+        return releasing.getReplacedBy().isEmpty()
+                && !releasing.hasGroupRelease()
+                && !releasing.getDisruptionsList().stream().allMatch(Disruptions::isTermination);
+    }
+
+    /** Returns {@code known}, in which each outage ends no later than its version in {@code reported}. */
+    public static List<Disruption> applyWithdrawals(List<Disruption> known, List<Disruption> reported) {
+        return known.stream()
+                .map(outage -> outage.toBuilder()
+                        .setEndS(reported.stream()
+                                .filter(other -> outage.getSerial() != 0 && hasSameCause(outage, other))
+                                .mapToLong(Disruption::getEndS)
+                                .reduce(outage.getEndS(), Math::min))
+                        .build())
+                .toList();
+    }
+
     /** Returns {@code disruption}, which is reported at {@code timeS}, with a start of at most a day before. */
     public static Disruption boundStart(Disruption disruption, long timeS) {
         return disruption.toBuilder()
