@@ -47,3 +47,25 @@ class DepositTest(DataLossTestCase):
             self.assertEqual(self.call_origin("GET", f"feeds/{feed['feed_id']}").body, feed)
         self.assertEqual(call_operator(self.origin, "GET", "outages/cut").body, cut)
         self.assertEqual(call_operator(self.origin, "GET", "outages/works").status, 404)
+
+    def test_forced_resume_keeps_outcomes_that_only_dead_neighbour_has(self) -> None:
+        group = {"reservations": [self.create_body(request_id="member", destination="site-d")]}
+        with self.restore_afterwards("a"):
+            confirmed_group = self.call_origin("PUT", "groups/match", group)
+            confirmed = self.put_until_final("plain", destination="site-d")
+            self.assertEqual((confirmed_group.status, confirmed.status), (201, 201))
+            self.cluster.list_nodes("d")[0].kill_process()
+        wait_until(
+            "a has scanned b",
+            lambda: {"b": "recovered", "d": "unheard"}
+            == {row["domain"]: row["state"] for row in self.get_recovery("a")["neighbours"]},
+            30,
+        )
+        self.assertEqual(call_operator(self.origin, "POST", "resume", {"force": True}).status, 200)
+
+        # b has returned the deposit of the group, but a plain reservation has none.
+        self.assertEqual(self.origin.send_once("PUT", "/v1/groups/match", self.token, group).status, 503)
+        self.assertEqual(self.put_until_final("plain", destination="site-d").status, 409)
+        start_processes(self.cluster.list_nodes("d"))
+        self.assertEqual(self.call_origin("PUT", "groups/match", group).body, confirmed_group.body)
+        wait_until("the plain reservation is back", lambda: self.put_once("plain", destination="site-d").status == 201)

@@ -11,8 +11,7 @@ A node that has followed a leader of `afa51d9` or `92ab653`, which log no verifi
 
 **Cost.** A full restart beside a dead neighbour needs the operator.
 
-**Left.** Settling holds early has a risk that was found by reading, and not reproduced. If the snapshot has an undecided attempt, and the lost state aborted it while that path was cut off,
-the waiting origin commits it. Waiting for the gate would instead keep the holds of every full restart beside a dead carrier.
+Settling holds early caused [recovery-26](recovery-26-waiting-origin-commits.md).
 
 **Tests.** `RestartEvidenceTest` and `acceptance/test_restart_evidence.py`. The latter replaces the script, which restarted a domain beside a dead neighbour in its setup.
 `restartedDomainWaitsForEveryNeighbour` replaces `RollbackTest.servesWhileNeighbourIsDown`, which asserted the old rule, and `DataLossTest.restartedDomainWaitsForNeighbourOrOperator` starts both neighbours.

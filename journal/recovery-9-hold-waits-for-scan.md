@@ -8,7 +8,11 @@
 
 **Options.** Forwarding without the record would seal a receipt that lacks a replacement's context, so a scan of the downstream neighbour would return it as a new reservation. The receipts that a scan sealed had that fault, and now have the context too.
 
-**Cost.** Two border messages. Beside an upstream neighbour on an earlier release the hold still waits. So does the hold of a replacement that the restored domain's own backup contains.
+**Cost.** Two border messages. Beside an upstream neighbour on an earlier release the hold still waits.
+
+**A replacement's hold in the backup** waited for the scans too, because the lost state may have terminated the old reservation with another credit. `ReleaseSearch` now reads that one record from both
+neighbours, with the existing `commit_query` and `trace`, and adopts its release. It still waits for a neighbour that is down, since only that one may have the release.
+`RecoveryProgressTest.holdOfReplacementInBackupWaitsForNoScan` shows it.
 
 **Tests.** `RecoveryProgressTest.holdBeyondRestoredTransitDomainsWaitsForNoScan`. `RandomRollbackTest` now checks the holds 10 s after the last fault, and the chaos scenarios from the restored domain's election.
 `RecoveryChecker` read the ledgers a second apart, and so reported a reroute that began in between as lost. It now reads them at one instant.

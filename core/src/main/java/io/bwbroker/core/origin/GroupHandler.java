@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.names.Identifiers;
@@ -93,6 +94,7 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
     void answerStored(String customer, String groupId, PendingCall<GroupStatus> call) {
         ByteString key = StoreKeys.createGroupKey(customer, groupId);
         customers.load(key, call, () -> {
+            checkMembersRecovered(key);
             Group group = log.findGroup(key);
             if (group == null) {
                 throw new InvalidInputException(
@@ -134,6 +136,7 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
             answerAfter(stored, this::findPendingOperation, call);
             return;
         }
+        checkMembersRecovered(createKey(submission.group));
         GroupSize.checkFeeds(coordinator.getFeeds(), submission.group.getCustomer(), submission.listReferencedIds());
         Runnable retry = () -> loadAndStart(submission, call);
         if (submission.listReferencedIds().stream()
@@ -204,6 +207,22 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
                 && stored.getChangesCount() == submission.revisions.size()
                 && listMembers(stored).size() == stored.getRequestIdsCount();
         return complete || listMembers(stored).stream().anyMatch(Reservation::getNeverConfirmed) ? stored : null;
+    }
+
+    /** @throws InvalidInputException if a receipt or deposit shows the group with {@code key}, and a neighbour may yet return a missing member */
+    private void checkMembersRecovered(ByteString key) {
+        if (coordinator.getState().getHeaderView().getRecovery().getScansCount() == 0) {
+            return;
+        }
+        Group group = Objects.requireNonNullElse(
+                log.findGroup(key), Deposits.getRow(log::find, key).getGroup());
+        if (listMembers(group).size() < group.getRequestIdsCount()) {
+            throw new InvalidInputException(
+                    Reply.Kind.UNAVAILABLE,
+                    "",
+                    coordinator.getState().getDomainId() + " has not yet recovered every member of "
+                            + group.getGroupId());
+        }
     }
 
     /** A group that a recovery has rebuilt lacks its revisions, and has an empty request ID for each member that has not returned. */

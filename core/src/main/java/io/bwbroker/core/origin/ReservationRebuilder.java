@@ -17,6 +17,7 @@ import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.ReleaseReceipt;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -36,6 +37,15 @@ public record ReservationRebuilder(Coordinator coordinator) {
         Reservation reservation = findReservation(local, requestId);
         return (reservation == null || reservation.getPhase() == Reservation.Phase.UNDECIDED)
                 && coordinator.findOperation(createKey(local, requestId)) == null;
+    }
+
+    /** Aborts the inherited attempt {@code local}, unless it is decided. Its request is negotiated again once the domain admits. */
+    public void abortInheritedAttempt(LocalAttempt local) {
+        Transaction.Member member =
+                coordinator.findMember(createKey(local, local.attempt().getRequestId()));
+        if (member != null) {
+            member.onSignal(Signal.newBuilder().setType(Signal.Type.REFUSED).build());
+        }
     }
 
     /** Returns why the reservation cannot be written yet, or null. A backup needs its primary only if {@code awaitsPrimary}. */
@@ -62,7 +72,8 @@ public record ReservationRebuilder(Coordinator coordinator) {
     /**
      * Returns a record with the reservation as {@code COMMITTING} or {@code RELEASING}, so that the origin completes it on
      * the whole path, or as {@code RELEASED} if the next domain has its credit, as every later one then has.
-     * The record is empty if the request ID has got another outcome since, which stands.
+     * It replaces the refusal of a retry, which would hide the charge from the customer. The record is empty if the request ID has
+     * got any other outcome since, which stands.
      */
     public LogRecord.Builder createRecord(
             LocalAttempt local, CommitReceipt receipt, AttemptRecord attemptRecord, ReleaseReceipt release) {
@@ -70,8 +81,7 @@ public record ReservationRebuilder(Coordinator coordinator) {
         if (reservation == null
                 || reservation.getPhase() == Reservation.Phase.UNDECIDED
                 || (reservation.getPhase() == Reservation.Phase.REFUSED
-                        && reservation.getNeverConfirmed()
-                        && findWrittenOff(local) != null)) {
+                        && (!reservation.getNeverConfirmed() || findWrittenOff(local) != null))) {
             reservation = Offers.addPrices(
                             ReservationReceipts.expand(receipt.getReservation(), local),
                             local.attempt().getDomainsList(),

@@ -3,11 +3,14 @@ package io.bwbroker.core.recovery;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.calendar.LinkCalendar;
+import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.DomainDescriptor;
+import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.Reservation;
 import java.util.stream.Stream;
 
@@ -75,6 +78,9 @@ public final class CallGuard {
 
     /** @throws InvalidInputException if {@code change} removes capacity or a border that a record may need which this domain lacks */
     public void checkConfigChange(ConfigChange change) {
+        if (change.hasPutDescriptor()) {
+            checkImport(change.getPutDescriptor());
+        }
         boolean mayContradictRecord = switch (change.getChangeCase()) {
             case REMOVE_LINK -> mayLackLoad(change.getRemoveLink());
             case REMOVE_SITE -> mayLackLoad(change.getRemoveSite());
@@ -98,6 +104,22 @@ public final class CallGuard {
                     "",
                     state.getDomainId()
                             + " may lack reservations that this change would contradict; see GET /v1/domain/recovery");
+        }
+    }
+
+    /** Only neighbours have sessions, so closing a border would give up the records or the evidence beyond it without a trace. */
+    private void checkImport(DomainDescriptor descriptor) {
+        String neighbourId = descriptor.getId();
+        boolean isAwaited = (recovery.isSuspended() && recovery.isPending(neighbourId))
+                || gate.listAwaitedNeighbours().contains(neighbourId);
+        if (isAwaited && neighbours.closesBorder(descriptor)) {
+            throw new InvalidInputException(
+                    Reply.Kind.UNAVAILABLE,
+                    "",
+                    state.getDomainId() + " may lack reservations that only " + neighbourId
+                            + " has, and this descriptor closes their border; ask " + neighbourId
+                            + " to add a link to " + state.getDomainId()
+                            + " until GET /v1/domain/recovery shows it as recovered");
         }
     }
 
@@ -128,7 +150,9 @@ public final class CallGuard {
             return;
         }
         checkPhase(minPhase);
-        if (reservation == null ? recovery.isDeferred(customer, requestId) : mayBeRecovered(reservation)) {
+        if (reservation == null
+                ? recovery.isDeferred(customer, requestId) || awaitsDepositedRequest(customer, requestId)
+                : mayBeRecovered(reservation)) {
             throw new InvalidInputException(
                     Reply.Kind.UNAVAILABLE,
                     "",
@@ -136,19 +160,32 @@ public final class CallGuard {
         }
     }
 
-    /** @throws InvalidInputException while a conflict keeps a reservation out of the feed of {@code requestId} */
+    /** @throws InvalidInputException while a conflict keeps a reservation out of the feed of {@code requestId}, or only deposits show that feed */
     public void checkFeed(String customer, String requestId) {
         if (hasReached(RecoveryPhase.COMPLETE)) {
             return;
         }
         Reservation named = log.findReservation(StoreKeys.createReservationKey(customer, requestId));
+        Feed row = log.find(StoreKeys.createFeedKey(customer, requestId), Feed.parser());
+        boolean isUnknown =
+                named == null && (row == null || row.getSubstituteRequestId().isEmpty());
         if (recovery.isDeferred(customer, requestId)
+                || (isUnknown && awaitsDepositedRequest(customer, requestId))
                 || recovery.isFeedDeferred(customer, named == null ? requestId : Reservations.getFeedId(named))) {
             throw new InvalidInputException(
                     Reply.Kind.UNAVAILABLE,
                     "",
                     state.getDomainId() + " has not yet recovered every reservation of the feed of " + requestId);
         }
+    }
+
+    /** Returns whether a deposit shows that {@code requestId} was used, and a neighbour may yet return its commit. */
+    private boolean awaitsDepositedRequest(String customer, String requestId) {
+        return !recovery.listPendingNeighbours().isEmpty()
+                && Stream.of(
+                                StoreKeys.createReservationKey(customer, requestId),
+                                StoreKeys.createFeedKey(customer, requestId))
+                        .anyMatch(key -> Deposits.getRow(log::find, key).getDepositId() != 0);
     }
 
     /** Returns whether a neighbour may yet return a commit of {@code undecided}, or of a member of its group. */

@@ -3,6 +3,7 @@ package io.bwbroker.core.recovery;
 import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.Termination;
 import java.util.Set;
 
@@ -25,6 +26,17 @@ record NeighbourDirectory(DomainState state, LeaderLog log, SessionTable session
                 ? sessions.isConnected(neighbourId)
                 : neighbourId.equals(topology.findNextDomain(state.getDomainId(), linkId))
                         || topology.findNextDomain(neighbourId, linkId) != null;
+    }
+
+    /** Returns whether the import of {@code descriptor} would leave the border with its domain without a link. */
+    boolean closesBorder(DomainDescriptor descriptor) {
+        String domainId = state.getDomainId();
+        return getNeighbours().contains(descriptor.getId())
+                && descriptor.getLinksList().stream()
+                        .noneMatch(link ->
+                                link.getA().equals(domainId) || link.getB().equals(domainId))
+                && state.getConfig().getTopology().listOwnedLinks(domainId).stream()
+                        .noneMatch(linkId -> canUseLink(descriptor.getId(), linkId));
     }
 
     boolean hasIncompleteWriteOff() {

@@ -54,6 +54,7 @@ public final class RollbackGuard implements SignalFilter {
     private final CommitTracer tracer;
     private final CommitRelay relay;
     private final SiblingSearch siblings;
+    private final ReleaseSearch releases;
     private final CallGuard calls;
     private final RollbackDetector detector;
     private final RecoverySignalFilter filter;
@@ -116,6 +117,7 @@ public final class RollbackGuard implements SignalFilter {
         tracer = new CommitTracer(state, log, reader, channel, records, participant, this::onUncommittedAttempt);
         relay = new CommitRelay(log, channel, records, recovery, tracer);
         siblings = new SiblingSearch(reader, channel, records, groups);
+        releases = new ReleaseSearch(channel, records, adopter, recovery, tracer);
         calls = new CallGuard(state, log, gate, neighbours, recovery);
         detector = new RollbackDetector(
                 state,
@@ -130,7 +132,7 @@ public final class RollbackGuard implements SignalFilter {
                 this::resumeReservations,
                 rollbackListener);
         filter = new RecoverySignalFilter(
-                records, adopter, recovery, detector, calls, tracer, relay, siblings, sessions);
+                records, adopter, recovery, detector, calls, tracer, relay, siblings, releases, sessions);
         announcedProgress = describeProgress();
     }
 
@@ -233,12 +235,18 @@ public final class RollbackGuard implements SignalFilter {
                 positions.storePosition(neighbourId, message.getSignedPosition(), message.getPositionId());
             case STORED_POSITION_ID -> positionBarrier.onAcknowledgement(message.getStoredPositionId());
             case COMMIT_QUERY -> relay.onQuery(neighbourId, message.getCommitQuery());
-            case COMMIT_ANSWER -> relay.onRecord(neighbourId, message.getCommitAnswer());
+            case COMMIT_ANSWER -> {
+                releases.onRecord(neighbourId, message.getCommitAnswer());
+                relay.onRecord(neighbourId, message.getCommitAnswer());
+            }
             case RECOVERED_ORIGINS ->
                 message.getRecoveredOrigins().getRecoveryIdsMap().forEach(gossip::addRecovery);
             case TRACE -> tracer.onTrace(neighbourId, message.getTrace());
             case TRACE_UNCOMMITTED -> tracer.onUncommitted(neighbourId, message.getTraceUncommitted());
-            case TRACE_COMMITTED -> filter.onCommittedAttempt(neighbourId, message.getTraceCommitted());
+            case TRACE_COMMITTED -> {
+                releases.onRecord(neighbourId, message.getTraceCommitted());
+                filter.onCommittedAttempt(neighbourId, message.getTraceCommitted());
+            }
             case SIBLING_QUERY -> siblings.onQuery(neighbourId, message.getSiblingQuery());
             case SIBLING_ANSWER -> {
                 if (recovery.awaitsFirstScan(neighbourId)) {

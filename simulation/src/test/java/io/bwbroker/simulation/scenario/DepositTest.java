@@ -25,6 +25,7 @@ import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.WriteOffResult;
+import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,6 +139,89 @@ class DepositTest {
         scenario.runForMs(10_000);
         assertThat(deposits.reviseFeed("feed", "protect", revision).getValue().getCostMicros())
                 .isEqualTo(expectedMicros);
+    }
+
+    /** Only a deposit, or only the receipt of the member through a, tells the restored origin of the group. */
+    @ParameterizedTest
+    @ValueSource(strings = {"deposit", "receipt"})
+    void retryOfAGroupWaitsForTheNeighbourThatHasItsMember(String evidence) {
+        Map<String, ReservationRequest> requests = new TreeMap<>();
+        requests.put(
+                "late",
+                createRequest("b", 1_000)
+                        .setPath(Path.newBuilder().addLinks("b"))
+                        .build());
+        if (evidence.equals("receipt")) {
+            scenario.disableDeposits("d0");
+            requests.put("early", createRequest("a", 1_000).build());
+        }
+        Snapshot backup = scenario.createSnapshot("d0");
+        GroupStatus expected =
+                deposits.reserveGroup("match", requests, Map.of()).getValue();
+        scenario.stop("b");
+        restoreOriginWithForce(backup);
+
+        assertUnavailable(deposits.reserveGroup("match", requests, Map.of()));
+        assertUnavailable(deposits.<GroupStatus>callBroker(
+                "d0", (broker, callback) -> broker.getGroup(CUSTOMER, "match", callback)));
+
+        scenario.start("b");
+        scenario.runForMs(10_000);
+        assertThat(deposits.reserveGroup("match", requests, Map.of()).getValue())
+                .isEqualTo(expected);
+        scenario.finish();
+    }
+
+    @Test
+    void depositedRequestIsUnavailableUntilItsNeighbourReturns() {
+        Snapshot backup = scenario.createSnapshot("d0");
+        ReservationRequest.Builder request = createRequest("b", 1_000);
+        deposits.reserveGroup("match", Map.of("member", request.build()), Map.of());
+        deposits.reserve("labelled", request);
+        deposits.reviseFeed("labelled", "label", createLabelRevision("1"));
+        scenario.stop("b");
+        restoreOriginWithForce(backup);
+
+        assertUnavailable(scenario.await(scenario.checker.release("d0", "member")));
+        assertUnavailable(deposits.releaseFeed("member"));
+        assertUnavailable(deposits.reserve("labelled", request));
+        assertUnavailable(deposits.releaseFeed("labelled"));
+
+        scenario.start("b");
+        scenario.finish();
+        assertThat(deposits.getFeed("labelled").listBooked()).hasSize(1);
+    }
+
+    /** The neighbour that is down has the only trace of the request, so the origin refuses its retry. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returnedCommitReplacesTheRefusalOfItsRetry(boolean isGroup) {
+        Snapshot backup = scenario.createSnapshot("d0");
+        deposits.dropDepositsTo("a");
+        ReservationRequest.Builder request =
+                createRequest("b", 1_000).setPath(Path.newBuilder().addLinks("b"));
+        Map<String, ReservationRequest> requests = new TreeMap<>(Map.of("m1", request.build(), "m2", request.build()));
+        Supplier<List<Reservation>> sendRequest = () -> isGroup
+                ? deposits.reserveGroup("match", requests, Map.of()).getValue().getReservationsList()
+                : List.of(deposits.<Reservation>callBroker(
+                                "d0", (broker, callback) -> broker.reserve(CUSTOMER, "m1", request.build(), callback))
+                        .getValue());
+        List<Reservation> expected = sendRequest.get();
+        scenario.stop("b");
+        scenario.stop("d0");
+        deposits.dropDepositsTo();
+        restoreOriginWithForce(backup);
+        assertThat(sendRequest.get()).extracting(Reservation::getPhase).containsOnly(Phase.REFUSED);
+
+        scenario.start("b");
+        scenario.finish();
+
+        assertThat(sendRequest.get()).isEqualTo(expected);
+        deposits.restoreDomain("d0", backup);
+        assertThat(sendRequest.get()).isEqualTo(expected);
+        deposits.releaseFeed("m1").getValue();
+        assertThat(scenario.getCounts("b").getCreditCount()).isOne();
+        scenario.finish();
     }
 
     @Test
@@ -520,6 +605,10 @@ class DepositTest {
 
         assertThat(scenario.getRecovery("d0").neighbours().values())
                 .containsOnly(RecoveryReport.NeighbourState.UNVERIFIED);
+    }
+
+    private static void assertUnavailable(ClientCall<?> call) {
+        assertThat(RestoreTest.getFailureKind(call)).isEqualTo(Reply.Kind.UNAVAILABLE);
     }
 
     private static Path createPath(String transitId) {

@@ -9,6 +9,7 @@ import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
+import io.bwbroker.proto.Termination;
 import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.check.CheckedFederation;
 import io.bwbroker.simulation.check.ClientCall;
@@ -64,6 +65,47 @@ class RecoveryProgressTest {
                         .getValue()
                         .getPhase())
                 .isEqualTo(Reservation.Phase.CONFIRMED);
+        scenario.finish();
+    }
+
+    /** If {@code isTerminated}, the lost state has released the old reservation with another credit than the replacement's. */
+    @ParameterizedTest
+    @CsvSource({"d2, false", "d2, true", "d3, false", "d3, true"})
+    void holdOfReplacementInBackupWaitsForNoScan(String restoredId, boolean isTerminated) {
+        scenario.reserve("old", 8_000);
+        scenario.dropSignals("d1", "d0", Signal.Type.HELD);
+        ReservationRequest request = ReservationRequest.newBuilder()
+                .setReplaces("old")
+                .setMbps(1_000)
+                .build();
+        scenario.checker.reserve("d0", "new", request);
+        Snapshot backup = scenario.createSnapshot(restoredId);
+        scenario.federation
+                .getNetwork()
+                .setInterceptor(envelope -> envelope.matches("d1", "d0", Signal.Type.HELD)
+                        || envelope.matches("d1", "d0", Signal.Type.DISRUPTED));
+        if (isTerminated) {
+            scenario.runForMs(1_500);
+            scenario.checker.<Termination>callLeader(
+                    restoredId,
+                    (node, callback) -> node.getBroker().terminate("operator", "d0/jelvane/old", "unpaid", callback));
+            scenario.runForMs(1_700);
+        }
+        scenario.deliverAllSignals();
+        scenario.runForMs(3_000);
+        assertThat(scenario.getCounts(restoredId).getChargeCount()).isEqualTo(2);
+        scenario.restore(restoredId, backup);
+        scenario.federation
+                .getNetwork()
+                .setBorderInterceptor(envelope -> envelope.parseBorderMessage().hasScanPage());
+
+        scenario.start(restoredId);
+        assertThat(getView(restoredId).listHolds()).hasSize(1);
+        scenario.runForMs(CheckedFederation.HOLD_RELEASE_TIMEOUT_MS);
+
+        assertThat(getView(restoredId).listHolds()).isEmpty();
+        scenario.federation.getNetwork().setBorderInterceptor(_ -> false);
+        scenario.startAndResume(restoredId);
         scenario.finish();
     }
 

@@ -109,6 +109,54 @@ class RestartEvidenceTest {
         assertThat(scenario.getCounts("d0").getChargeCount()).isOne();
     }
 
+    /** d0 is down while the lost state refuses the request, so it keeps its hold and vouches. */
+    @Test
+    void waitingDomainCommitsNoAttemptThatItsLostStateHasAborted() {
+        scenario.dropSignals("d0", "d1", Signal.Type.HELD);
+        scenario.checker.reserve("d1", "west", Scenario.createRequest("d1", "d0", 1_000));
+        Snapshot snapshot = scenario.createSnapshot("d1");
+        scenario.stop("d0");
+        scenario.runForMs(15_000);
+        Reservation refused = reserve("d1", "west", "d0", 1_000).getValue();
+        assertThat(refused.getPhase()).isEqualTo(Phase.REFUSED);
+        scenario.stop("d2");
+        scenario.rollBack("d1", snapshot);
+        scenario.deliverAllSignals();
+
+        scenario.start("d0", "d1");
+        scenario.runForMs(6_000);
+
+        assertThat(getHoldCount("d0")).isZero();
+        assertThat(scenario.getCounts("d0").getChargeCount()).isZero();
+        scenario.start("d2");
+        scenario.finish();
+        assertThat(reserve("d1", "west", "d0", 1_000).getValue()).isEqualTo(refused);
+    }
+
+    /** d1 sends {@code COMMIT} before its decision is durable. */
+    @Test
+    void waitingDomainCommitsAttemptThatItsPathHasCommitted() {
+        scenario.stop("d2");
+        scenario.dropSignals("d0", "d1", Signal.Type.HELD);
+        scenario.checker.reserve("d1", "west", Scenario.createRequest("d1", "d0", 1_000));
+        Snapshot undecided = scenario.createSnapshot("d1");
+        scenario.getGroup("d1").setCommitsBlocked(true);
+        scenario.deliverAllSignals();
+        scenario.runForMs(1_000);
+        assertThat(scenario.getCounts("d0").getChargeCount()).isOne();
+        scenario.rollBack("d1", undecided);
+        scenario.getGroup("d1").setCommitsBlocked(false);
+
+        scenario.start("d1");
+        scenario.runForMs(1_000);
+
+        assertThat(scenario.getRecovery("d1").state()).isEqualTo(RecoveryReport.State.AWAITING_NEIGHBOUR);
+        assertThat(scenario.getCounts("d1").getChargeCount()).isOne();
+        scenario.start("d2");
+        scenario.finish();
+        assertThat(scenario.getCounts("d0").getChargeCount()).isOne();
+    }
+
     @Test
     void recoveringNeighbourDoesNotVouch() {
         Snapshot snapshot = scenario.createSnapshot("d0");
@@ -273,6 +321,39 @@ class RestartEvidenceTest {
         }
         scenario.startAndResume("d1", "d2");
         scenario.finish();
+    }
+
+    /** d2 owns the only link of its border with d1. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void importClosesNoBorderWithAwaitedNeighbour(boolean isRestored) {
+        DomainDescriptor descriptor = scenario.federation
+                .getDomain("d1")
+                .getLeader()
+                .getBroker()
+                .getLocalView()
+                .getConfig()
+                .getDirectory()
+                .getDomains(2);
+        ConfigChange.Builder closingImport = ConfigChange.newBuilder()
+                .setPutDescriptor(descriptor.toBuilder().clearLinks());
+        Snapshot snapshot = scenario.createSnapshot("d1");
+        scenario.stop("d2");
+        if (isRestored) {
+            scenario.restore("d1", snapshot);
+        } else {
+            scenario.rollBack("d1", snapshot);
+        }
+        scenario.start("d1");
+        scenario.runForMs(3_000);
+
+        assertUnavailable(scenario.await(scenario.checker.<DomainConfig>callLeader(
+                "d1", (node, callback) -> node.getBroker().changeConfig("operator", closingImport.build(), callback))));
+
+        scenario.changeConfig("d1", ConfigChange.newBuilder().setPutDescriptor(descriptor));
+        scenario.start("d2");
+        scenario.runForMs(3_000);
+        scenario.changeConfig("d1", closingImport);
     }
 
     private ClientCall<Reservation> reserve(String originId, String requestId, String lastId, long mbps) {
