@@ -10,16 +10,16 @@ import java.util.List;
 public final class LegacyDescriptors {
     private LegacyDescriptors() {}
 
-    /** Returns {@code change} with {@code adds_only_newer_cas}. */
+    /** Returns {@code change} with {@code adds_only_newer_cas} if that is true. Otherwise it is unset, so that listings omit it. */
     public static ConfigChange compareCas(ConfigChange change, Directory directory) {
         DomainDescriptor descriptor = change.getPutDescriptor();
-        return change.toBuilder()
-                .setAddsOnlyNewerCas(descriptor.getSerial() == 0
-                        && directory.getDomainsList().stream()
-                                .anyMatch(imported -> imported.getId().equals(descriptor.getId())
-                                        && imported.getSerial() == 0
-                                        && addsOnlyNewerCas(descriptor, imported.getCaCertificatesList())))
-                .build();
+        boolean addsOnlyNewerCas = descriptor.getSerial() == 0
+                && directory.getDomainsList().stream()
+                        .anyMatch(imported -> imported.getId().equals(descriptor.getId())
+                                && imported.getSerial() == 0
+                                && addsOnlyNewerCas(descriptor, imported.getCaCertificatesList()));
+        ConfigChange.Builder compared = change.toBuilder().clearAddsOnlyNewerCas();
+        return (addsOnlyNewerCas ? compared.setAddsOnlyNewerCas(true) : compared).build();
     }
 
     private static boolean addsOnlyNewerCas(DomainDescriptor descriptor, List<String> trustedPems) {
