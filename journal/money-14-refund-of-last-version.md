@@ -12,4 +12,7 @@
 
 **Cost and limits.** The answer to `DELETE` stays the named reservation's own document. After the release of merged extra time, the refund does not subtract the charge of the remainder.
 
-**Test.** `PriceTest.refundOfARevisedReservationStaysAfterItsRelease`.
+**What stays open.** In the script, that refund is 0 instead of 0.90. Nothing leads from the request ID to the revision `release-N`, whose members and releases give the amount. A field in the named reservation would not survive
+a restore. A revision ID that is derived from the request ID would, but a release without a remainder has no revision. Neither was built.
+
+**Test.** `PriceTest.refundOfARevisedReservationStaysAfterItsRelease`, and `known-bugs/core/refund_omits_kept_time.py` for the rest.

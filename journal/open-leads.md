@@ -15,6 +15,7 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 | Commands | `Minutes` 100 beside `Hours` 1.67, and `7:30pm-05:00`, are now errors, although `adc90eb` read them. `book` may send nothing to live origins while another is down. |
 | Feeds | The remainder that a `DELETE` of extra time buys has no price limit. A backup above the feed's price limit blocks even a shortening. |
 | Checks | A model reviewer judged this too loose: `FeedChecker` allows a reroute beside a commit of any age. |
+| Money | A revision that a new leader continues over 60 s after the end of its running part may be refused with `interval_ended`. |
 | Holds | `chaos rolled-back-disk-worst-case` once kept holds for 13.5 s, with a clean audit, at a load average of 70 to 90 on 32 cores. That resembles replica-8, but the cause was not traced. |
 | Feeds | In one of four fault runs, the listing of feeds had a rerouted backup as `releasing`, and that of reservations as `released`. The reroute was 2 s old, so the two reads may have raced. |
 | Upgrades | `acceptance.rolling_upgrade` fails `check_charges`: once by a setup fee from `adc90eb`, and 18 times from `afa51d9`. The checker may know only the new credit rules. An `adc90eb` origin misstates `cost_micros` beside an upgraded carrier. |

@@ -200,7 +200,8 @@ final class Release extends Operation {
                 credited.addExtraCreditsMicros(
                         newIndex < 0
                                 ? 0
-                                : Billing.computeReplacement(oldHold, newOffers.get(newIndex), releasedAtS)
+                                : Billing.computeReplacement(
+                                                oldHold, newOffers.get(newIndex), replacement.getEndS(), releasedAtS)
                                         .getCreditMicros());
             }
         }

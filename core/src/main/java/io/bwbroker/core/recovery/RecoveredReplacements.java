@@ -122,7 +122,8 @@ final class RecoveredReplacements {
         AttemptRecord old = ReplacementProofs.findReplacedAttemptRecord(record.local(), findAttemptRecord, signer);
         return old == null
                 ? null
-                : Billing.computeReplacement(old.getHold(), receipt.getOffer(), getReleaseTimeS(record));
+                : Billing.computeReplacement(
+                        old.getHold(), receipt.getOffer(), record.local().getEndS(), getReleaseTimeS(record));
     }
 
     private static long getReleaseTimeS(VerifiedRecord replacement) {

@@ -158,7 +158,8 @@ record Admitter(
                 verdict.load(),
                 OfferList.copyOf(List.of(disrupted ? createOffer.apply(true) : offer)),
                 verdict.contended(),
-                Billing.computeReplacement(old, offer, takeoverS).build(),
+                Billing.computeReplacement(old, offer, local.getEndS(), takeoverS)
+                        .build(),
                 verdict.overlaps());
     }
 

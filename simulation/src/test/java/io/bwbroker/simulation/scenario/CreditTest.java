@@ -20,6 +20,7 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.check.CheckedClient;
+import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.Envelope;
 import java.util.List;
@@ -598,6 +599,36 @@ class CreditTest {
 
         assertThat(scenario.getReservation("feed:longer").getStartS())
                 .isEqualTo(scenario.getReservation("feed").getReleasedAtS());
+    }
+
+    @Test
+    void revisionThatIsContinuedAfterTheEndOfAPartAddsNoCostForIt() {
+        scenario.reserve("feed", scenario.createRequest(-600).setDurationS(605));
+        reviseFeed("extra", FeedRevision.newBuilder().setExtendS(3_600));
+        base.dropSignals("d1", "d0", Signal.Type.HELD);
+        reviseFeed("lower", FeedRevision.newBuilder().setMbps(1_800));
+        base.stop("d0");
+        base.runForMs(10_000);
+        base.deliverAllSignals();
+
+        scenario.restart("d0");
+
+        GroupStatus status =
+                reviseFeed("lower", FeedRevision.newBuilder().setMbps(1_800)).getValue();
+        Reservation ended = status.getReservations(0);
+        assertThat(ended.getEndS()).isLessThan(ended.getArrivalMs() / 1000);
+        assertThat(scenario.getReservation("feed").getHopsList().stream()
+                        .mapToLong(Hop::getCreditMicros)
+                        .sum())
+                .isEqualTo(ended.getTotalMicros())
+                .isEqualTo(ended.getReplacedCreditMicros());
+    }
+
+    private ClientCall<GroupStatus> reviseFeed(String revisionId, FeedRevision.Builder revision) {
+        return scenario.startCall(
+                "d0",
+                (broker, callback) ->
+                        broker.reviseFeed(CheckedClient.CUSTOMER, "feed", revisionId, revision.build(), callback));
     }
 
     /** Starts a group of {@code request} as "feed", and a member on the bypass. */

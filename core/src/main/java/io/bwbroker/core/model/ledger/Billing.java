@@ -38,10 +38,10 @@ public final class Billing {
         return new Purchase(offer, allocation).computeRefundMicros(releasedAtS);
     }
 
-    /** Returns what a domain credits beyond its tiers when the replacement with {@code offer} takes over from {@code old}. */
-    public static Replacement.Builder computeReplacement(Hold old, Offer offer, long takeoverS) {
-        long creditMicros =
-                new Purchase(old.getOffer(), old.getAllocation()).computeReplacementCreditMicros(offer, takeoverS);
+    /** Returns what a domain credits beyond its tiers when the replacement with {@code offer} and {@code endS} takes over from {@code old}. */
+    public static Replacement.Builder computeReplacement(Hold old, Offer offer, long endS, long takeoverS) {
+        long creditMicros = new Purchase(old.getOffer(), old.getAllocation())
+                .computeReplacementCreditMicros(offer, endS, takeoverS);
         return Replacement.newBuilder()
                 .setReplacedSeq(old.getDecision().getSeq())
                 .setCarriedMicros(offer.getCarriedMicros())

@@ -82,11 +82,15 @@ public record Purchase(Offer offer, Block block) {
         return Math.max(0, computeRefundMicros(kept, takeoverS) - computeRefundMicros(kept, releasedAtS));
     }
 
-    /** Returns what the domain credits beyond its tiers when {@code replacement} takes over: the lower setup fee, and what that carries. */
-    public long computeReplacementCreditMicros(Offer replacement, long takeoverS) {
-        return takeoverS < block.getEndS()
-                ? Math.min(getFeeMicros(offer), getFeeMicros(replacement)) + replacement.getCarriedMicros()
-                : 0;
+    /**
+     * Returns what the domain credits beyond its tiers when {@code replacement} takes over: the lower setup fee, and what that carries.
+     * After the end of this purchase that is nothing, or the whole price of a replacement that has no later time.
+     */
+    public long computeReplacementCreditMicros(Offer replacement, long replacementEndS, long takeoverS) {
+        if (takeoverS < block.getEndS()) {
+            return Math.min(getFeeMicros(offer), getFeeMicros(replacement)) + replacement.getCarriedMicros();
+        }
+        return replacementEndS <= block.getEndS() ? replacement.getPriceMicros() : 0;
     }
 
     /**
