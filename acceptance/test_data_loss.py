@@ -206,6 +206,39 @@ class RestoreEffectsTest(DataLossTestCase):
         self.assertEqual(call_operator(self.origin, "PUT", "descriptors/d", descriptor).status, 200)
         self.assertEqual(self.put_until_final("late", destination="site-d").body, released.body)
 
+    def test_recovery_waits_for_lost_border_and_lost_owner_of_link(self) -> None:
+        def publish_descriptor(domain_id: str, receiver_ids: str) -> None:
+            descriptor = call_operator(self.cluster.domains[domain_id], "GET", "descriptor").body
+            for receiver_id in receiver_ids:
+                response = call_operator(
+                    self.cluster.domains[receiver_id], "PUT", f"descriptors/{domain_id}", descriptor
+                )
+                self.assertEqual(response.status, 200, response.text)
+
+        def add_links() -> None:
+            publish_descriptor("d", "a")
+            for other_id in "cd":
+                link = {"a": "a", "b": other_id, "capacity_mbps": 20_000}
+                self.assertLess(call_operator(self.origin, "PUT", f"links/a-{other_id}", link).status, 300)
+
+        with self.restore_afterwards("a"):
+            self.assertEqual(call_operator(self.cluster.domains["d"], "DELETE", "links/a-d").status, 200)
+            publish_descriptor("d", "bc")
+            add_links()
+            publish_descriptor("a", "bcd")
+            self.assertEqual(self.put_until_final("first", destination="site-d").status, 201)
+        wait_until(
+            "a waits for c, and has not applied the record of d",
+            lambda: {"b": "recovered", "c": "unheard", "d": "applying"}
+            == {row["domain"]: row["state"] for row in self.get_recovery("a")["neighbours"]},
+            30,
+        )
+        add_links()
+        self.wait_for_state("a", "awaiting_resume")
+        self.run_carrier_command("a", "resume")
+
+        self.assertEqual(self.put_until_final("second", destination="site-d").status, 409)
+
     def test_undecided_request_of_backup_stays_refused(self) -> None:
         backup_file = self.cluster.work_directory / "backup"
         with ThreadPoolExecutor() as executor, pause_nodes(self.cluster.list_nodes("c")):

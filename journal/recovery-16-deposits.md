@@ -23,5 +23,8 @@ again during the recovery.
 **Cost.** Those answers take one more round trip and a replication round of the neighbour. Every neighbour stores every deposit, without a quota.
 A domain whose only connected neighbours never acknowledge answers such calls with 503. One that loses its disks while no neighbour is connected still loses that time.
 
+**Seed 232** of `RandomRollbackTest` loses `earlier_refusals` if the checker compares them: the origin stops just after a plain 201, which does not wait for that deposit.
+Waiting would add a neighbour's replication round to every setup with a crankback, for a field that changes no outcome or amount. It was left, and the manual lists it.
+
 **Test.** `DepositTest`, `RestoreDifferentialTest` and `acceptance/test_deposits.py`. Three scenarios of `DisruptedRestoreTest` and `GroupRestoreTest` need a loss that no longer occurs, so they now run with
 neighbours that keep no deposits; their assertions are unchanged. `test_outages_survive_restores_of_owner_and_origin` expects both outages, and `FeedRestoreTest` the labels of a released feed.

@@ -7,7 +7,7 @@ A released reservation is booked again, and the retry of a confirmed one gets 40
 
 **Cause.** The recovery waits for the present neighbours. `CallGuard` kept the removal of a link or carrier from ending that wait, but not an import.
 
-**Fix.** Such an import gets 503 while the domain waits for that neighbour's records or evidence. The error names the remedy: the other carrier adds a link until the scan has ended.
+**Fix.** Such an import gets 503 while the domain waits for that neighbour's scan or evidence. A conflict does not count, because its remedy can be that import. The error names the remedy: the other carrier adds a link until the scan has ended.
 
 **Options.** A session without a link would need no operator. But it keeps the trust that the removal is meant to end, and every signal would need a check of its border.
 

@@ -53,7 +53,9 @@ public record RecoveryReport(
     /** Returns the state that {@code header} shows, on any node. */
     public static State getState(StateHeader header, Set<String> neighbourIds) {
         if (header.getRecovery().getSuspended()) {
-            return header.getRecovery().getRecoveredNeighboursList().containsAll(neighbourIds)
+            List<String> recoveredIds = header.getRecovery().getRecoveredNeighboursList();
+            return recoveredIds.containsAll(neighbourIds)
+                            && recoveredIds.containsAll(header.getRecovery().getLostNeighboursList())
                     ? State.AWAITING_RESUME
                     : State.RECOVERING;
         }

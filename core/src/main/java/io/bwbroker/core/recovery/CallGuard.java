@@ -110,7 +110,7 @@ public final class CallGuard {
     /** Only neighbours have sessions, so closing a border would give up the records or the evidence beyond it without a trace. */
     private void checkImport(DomainDescriptor descriptor) {
         String neighbourId = descriptor.getId();
-        boolean isAwaited = (recovery.isSuspended() && recovery.isPending(neighbourId))
+        boolean isAwaited = (recovery.isSuspended() && recovery.awaitsCompleteScan(neighbourId))
                 || gate.listAwaitedNeighbours().contains(neighbourId);
         if (isAwaited && neighbours.closesBorder(descriptor)) {
             throw new InvalidInputException(

@@ -77,7 +77,6 @@ final class DeferredRecords {
         }
     }
 
-    private final DomainState state;
     private final LeaderLog log;
     private final BorderRecords records;
     private final Function<VerifiedRecord, @Nullable Obstacle> adopter;
@@ -98,7 +97,6 @@ final class DeferredRecords {
             StoreReader reader,
             BorderRecords records,
             Function<VerifiedRecord, @Nullable Obstacle> adopter) {
-        this.state = state;
         this.log = reader.log();
         this.records = records;
         this.adopter = adopter;
@@ -256,14 +254,13 @@ final class DeferredRecords {
                     feedId.isEmpty() ? local.attempt().getRequestId() : feedId));
         }
         target.neighbourIds.add(neighbourId);
+        // Also a link that the domain does not own, because the operator may add it between two passes.
         for (String linkId : List.of(local.getIngress(), local.getEgress())) {
-            if (state.getLinks().getCalendars().containsKey(linkId)) {
-                target.blockLink(BlockedLink.newBuilder()
-                        .setLink(linkId)
-                        .setStartS(local.attempt().getStartS())
-                        .setEndS(local.attempt().getEndS())
-                        .build());
-            }
+            target.blockLink(BlockedLink.newBuilder()
+                    .setLink(linkId)
+                    .setStartS(local.attempt().getStartS())
+                    .setEndS(local.attempt().getEndS())
+                    .build());
         }
     }
 

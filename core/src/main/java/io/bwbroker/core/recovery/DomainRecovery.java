@@ -143,6 +143,7 @@ final class DomainRecovery {
     List<String> listBlockedLinks() {
         return getState().getBlockedLinksList().stream()
                 .map(BlockedLink::getLink)
+                .filter(state.getLinks().getCalendars()::containsKey)
                 .toList();
     }
 
@@ -156,6 +157,11 @@ final class DomainRecovery {
     boolean awaitsFirstScan(String neighbourId) {
         NeighbourScan scan = scansByNeighbour.get(neighbourId);
         return isPending(neighbourId) && (scan == null || !scan.hasScanned());
+    }
+
+    boolean awaitsCompleteScan(String neighbourId) {
+        NeighbourScan scan = scansByNeighbour.get(neighbourId);
+        return isPending(neighbourId) && (scan == null || !scan.isComplete());
     }
 
     /** Returns a view of the neighbours whose first scan a suspended domain waits for. */
@@ -196,6 +202,16 @@ final class DomainRecovery {
     /** Makes the suspended domain wait for its operator. */
     void recordLostConfig(long lostConfigVersion) {
         appendState(getState().toBuilder().setAwaitsOperator(true).setLostConfigVersion(lostConfigVersion));
+    }
+
+    /** Makes the suspended domain wait for those of {@code formerIds}, its neighbours in a lost configuration, that the directory lacks. */
+    void recordLostNeighbours(List<String> formerIds) {
+        Set<String> knownIds = getNeighbours();
+        List<String> lostIds =
+                formerIds.stream().filter(id -> !knownIds.contains(id)).toList();
+        if (!lostIds.isEmpty()) {
+            appendState(getState().toBuilder().addAllLostNeighbours(lostIds));
+        }
     }
 
     /** Recovers from {@code neighbourId} without a suspension. */

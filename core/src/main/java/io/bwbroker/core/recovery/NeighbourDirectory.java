@@ -3,14 +3,54 @@ package io.bwbroker.core.recovery;
 import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.RecoveryStates;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.Termination;
+import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** This domain's neighbours, and their write-offs. */
 record NeighbourDirectory(DomainState state, LeaderLog log, SessionTable sessions) {
+    /** Fits a frame beside the records of the evidence. */
+    private static final int MAX_REPORTED_LINK_COUNT = 512;
+
+    /** Includes those of a lost configuration. */
     Set<String> getNeighbours() {
+        Set<String> neighbourIds = new TreeSet<>(getLinkedNeighbours());
+        neighbourIds.addAll(
+                RecoveryStates.listLostNeighbours(state.getHeaderView().getRecovery()));
+        return neighbourIds;
+    }
+
+    Set<String> getLinkedNeighbours() {
         return state.getConfig().getTopology().getNeighbours(state.getDomainId());
+    }
+
+    /** Returns the links of the border with {@code neighbourId} that it owns. */
+    List<String> listLinksOwnedBy(String neighbourId) {
+        return state.getConfig().getTopology().listOwnedLinks(neighbourId).stream()
+                .filter(linkId -> connectsDomains(linkId, neighbourId))
+                .limit(MAX_REPORTED_LINK_COUNT)
+                .toList();
+    }
+
+    /** Returns why {@code linkId}, which the directory assigns to {@code ownerId}, may belong to this domain, or null. */
+    @Nullable
+    String findOwnerConflict(String linkId, String ownerId) {
+        if (sessions.hasReportedOwnLink(ownerId, linkId)) {
+            return "this domain has taken " + linkId + " over from " + ownerId + "; repeat that import and add-link";
+        }
+        return RecoveryStates.hasLostConfig(state.getHeaderView().getRecovery()) && !sessions.isHeard(ownerId)
+                ? ownerId + " has not confirmed that it still owns " + linkId
+                : null;
+    }
+
+    private boolean connectsDomains(String linkId, String neighbourId) {
+        Topology topology = state.getConfig().getTopology();
+        return neighbourId.equals(topology.findNextDomain(state.getDomainId(), linkId))
+                || state.getDomainId().equals(topology.findNextDomain(neighbourId, linkId));
     }
 
     /** A write-off stands until the neighbour connects again. */
@@ -24,19 +64,18 @@ record NeighbourDirectory(DomainState state, LeaderLog log, SessionTable session
         Topology topology = state.getConfig().getTopology();
         return topology.findSiteDomain(linkId) != null
                 ? sessions.isConnected(neighbourId)
-                : neighbourId.equals(topology.findNextDomain(state.getDomainId(), linkId))
-                        || topology.findNextDomain(neighbourId, linkId) != null;
+                : connectsDomains(linkId, neighbourId);
     }
 
     /** Returns whether the import of {@code descriptor} would leave the border with its domain without a link. */
     boolean closesBorder(DomainDescriptor descriptor) {
         String domainId = state.getDomainId();
-        return getNeighbours().contains(descriptor.getId())
+        return getLinkedNeighbours().contains(descriptor.getId())
                 && descriptor.getLinksList().stream()
                         .noneMatch(link ->
                                 link.getA().equals(domainId) || link.getB().equals(domainId))
                 && state.getConfig().getTopology().listOwnedLinks(domainId).stream()
-                        .noneMatch(linkId -> canUseLink(descriptor.getId(), linkId));
+                        .noneMatch(linkId -> connectsDomains(linkId, descriptor.getId()));
     }
 
     boolean hasIncompleteWriteOff() {

@@ -33,7 +33,9 @@ final class PositionExchange {
     /** Each announcement wakes every neighbour up. */
     private static final long MIN_INTERVAL_MS = 1000;
 
-    private static final int MAX_POSITION_BYTES = 128;
+    /** A neighbour that keeps no deposits stores at most 128 bytes. */
+    private static final int MAX_POSITION_BYTES = 8 << 10;
+
     private static final int MAX_EPOCH_COUNT = 64;
 
     private final DomainState state;
@@ -189,10 +191,19 @@ final class PositionExchange {
                 .setConfigChangeSeq(change.getSeq())
                 .setConfigChangeTimeMs(change.getTimeMs())
                 .build();
-        BorderMessage.Builder message = BorderMessage.newBuilder()
-                .setSignedPosition(signPosition(position.toByteString()))
-                .setPositionId(needsAcknowledgement ? position.getRecordCount() : 0);
-        log.runWhenAllDurable(() -> neighbourIds.forEach(id -> channel.sendMessage(id, message)));
+        ByteString shortPosition = signPosition(position.toByteString());
+        ByteString fullPosition = signPosition(position.toBuilder()
+                .addAllNeighbourIds(state.getConfig().getTopology().getNeighbours(state.getDomainId()))
+                .build()
+                .toByteString());
+        log.runWhenAllDurable(() -> neighbourIds.forEach(id -> channel.sendMessage(
+                id,
+                BorderMessage.newBuilder()
+                        .setSignedPosition(
+                                sessions.keepsDeposits(id) && fullPosition.size() <= MAX_POSITION_BYTES
+                                        ? fullPosition
+                                        : shortPosition)
+                        .setPositionId(needsAcknowledgement ? position.getRecordCount() : 0))));
     }
 
     private ByteString signPosition(ByteString position) {

@@ -41,7 +41,8 @@ record RecordAdopter(
         ReservationRebuilder reservations,
         RecoveredReplacements replacements,
         RecoveredGroups groups,
-        DelayedEvents events) {
+        DelayedEvents events,
+        NeighbourDirectory neighbours) {
     /**
      * Returns whether {@code record} shows a signal that follows a durable record of this domain, which is gone. A vote
      * leaves a hold or an attempt record, the origin's {@code RELEASE} a release, and {@code RELEASED} a credit. The {@code COMMIT}
@@ -256,8 +257,11 @@ record RecordAdopter(
         for (String linkId : List.of(local.getIngress(), local.getEgress())) {
             if (state.getLinks().getCalendars().containsKey(linkId)) {
                 allocation.addLinks(linkId);
-            } else if (topology.findLinkOwner(linkId) == null) {
-                conflict = "the directory has no link or site " + linkId;
+            } else if (conflict == null) {
+                String ownerId = topology.findLinkOwner(linkId);
+                conflict = ownerId == null
+                        ? "the directory has no link or site " + linkId
+                        : neighbours.findOwnerConflict(linkId, ownerId);
             }
         }
         return conflict;

@@ -8,6 +8,7 @@ import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.Evidence;
 import io.bwbroker.proto.LogCounters;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ final class RollbackDetector {
     private final RecordAdopter adopter;
     private final DepositAdopter deposits;
     private final DepositKeeper depositKeeper;
+    private final NeighbourDirectory neighbours;
     private final Runnable gateListener;
     private final Runnable rollbackListener;
 
@@ -38,6 +40,7 @@ final class RollbackDetector {
             RecordAdopter adopter,
             DepositAdopter deposits,
             DepositKeeper depositKeeper,
+            NeighbourDirectory neighbours,
             Runnable gateListener,
             Runnable rollbackListener) {
         this.state = state;
@@ -49,6 +52,7 @@ final class RollbackDetector {
         this.adopter = adopter;
         this.deposits = deposits;
         this.depositKeeper = depositKeeper;
+        this.neighbours = neighbours;
         this.gateListener = gateListener;
         this.rollbackListener = rollbackListener;
     }
@@ -58,6 +62,7 @@ final class RollbackDetector {
                 .setIncomplete(recovery.lacksRecords())
                 .setDepth(recovery.getDepth())
                 .setLastDeposit(depositKeeper.getLastChunk(neighbourId))
+                .addAllReceiverLinkIds(neighbours.listLinksOwnedBy(neighbourId))
                 .setSignedPosition(positions.getStoredPosition(neighbourId));
         int freeBytes = addRecords(
                 neighbourId,
@@ -118,6 +123,10 @@ final class RollbackDetector {
                 && position.getEpoch() >= state.getHeader().getIncarnation();
         boolean newConfigLoss = recovery.isPending(neighbourId)
                 && lostConfigVersion > state.getHeader().getRecovery().getLostConfigVersion();
+        List<String> formerNeighbourIds = lostConfigVersion > 0 ? position.getNeighbourIdsList() : List.of();
+        if (recovery.isSuspended() && recovery.isPending(neighbourId)) {
+            recovery.recordLostNeighbours(formerNeighbourIds);
+        }
         if (!newLoss && !newConfigLoss) {
             return false;
         }
@@ -134,7 +143,7 @@ final class RollbackDetector {
         }
         // The lost epoch is in the future if the clocks were set back.
         positions.startEpoch(position.getEpoch() + 1);
-        restartSuspended(neighbourId, "", "log position", lostConfigVersion);
+        restartSuspended(neighbourId, "", "log position", lostConfigVersion, formerNeighbourIds);
         return true;
     }
 
@@ -157,11 +166,17 @@ final class RollbackDetector {
                 neighbourId,
                 record.local().getReservationId(),
                 "record of the attempt " + record.local().getAttemptId(),
-                0);
+                0,
+                List.of());
         return true;
     }
 
-    private void restartSuspended(String neighbourId, String reservationId, String subject, long lostConfigVersion) {
+    private void restartSuspended(
+            String neighbourId,
+            String reservationId,
+            String subject,
+            long lostConfigVersion,
+            List<String> formerNeighbourIds) {
         channel.environment()
                 .logEvent(
                         "rollback_detected",
@@ -169,6 +184,7 @@ final class RollbackDetector {
                         neighbourId + " has this domain's signature on a lost " + subject);
         adopter.participant().dropUnansweredHolds();
         recovery.suspendAdmission(lostConfigVersion);
+        recovery.recordLostNeighbours(formerNeighbourIds);
         positions.onEvidenceExamined(neighbourId);
         rollbackListener.run();
     }

@@ -96,8 +96,18 @@ public final class RollbackGuard implements SignalFilter {
                 events.publishRemainingEvents();
             }
         });
+        NeighbourDirectory neighbours = new NeighbourDirectory(state, log, sessions);
         RecordAdopter adopter = new RecordAdopter(
-                state, log, clockGuard, environment, participant, reservations, replacements, groups, events);
+                state,
+                log,
+                clockGuard,
+                environment,
+                participant,
+                reservations,
+                replacements,
+                groups,
+                events,
+                neighbours);
         DepositAdopter deposits = new DepositAdopter(
                 state,
                 log,
@@ -106,7 +116,6 @@ public final class RollbackGuard implements SignalFilter {
                 new DepositRebuilder(coordinator));
         depositKeeper = new DepositKeeper(reader, channel);
         depositSender = new DepositSender(state, reader, channel, records.sealer(), sessions);
-        NeighbourDirectory neighbours = new NeighbourDirectory(state, log, sessions);
         gate = new StartupGate(log, scheduler, channel, sessions, neighbours);
         positions = new PositionExchange(state, log, scheduler, channel, sessions);
         positionBarrier = new PositionBarrier(state, scheduler, positions, sessions);
@@ -129,6 +138,7 @@ public final class RollbackGuard implements SignalFilter {
                 adopter,
                 deposits,
                 depositKeeper,
+                neighbours,
                 this::resumeReservations,
                 rollbackListener);
         filter = new RecoverySignalFilter(
@@ -217,6 +227,7 @@ public final class RollbackGuard implements SignalFilter {
         switch (message.getKindCase()) {
             case EVIDENCE -> {
                 sessions.setKeepsDeposits(neighbourId, message.getEvidence().hasLastDeposit());
+                sessions.setReportedOwnLinks(neighbourId, message.getEvidence().getReceiverLinkIdsList());
                 depositSender.updateTransfer(neighbourId);
                 detector.onEvidence(neighbourId, message.getEvidence());
             }

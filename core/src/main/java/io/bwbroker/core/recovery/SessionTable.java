@@ -1,6 +1,8 @@
 package io.bwbroker.core.recovery;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -9,6 +11,9 @@ public final class SessionTable {
     private final Set<String> connectedIds = new TreeSet<>();
     private final Set<String> heardIds = new TreeSet<>();
     private final Set<String> depositKeeperIds = new TreeSet<>();
+
+    /** The latest {@code Evidence.receiver_link_ids} of each neighbour. */
+    private final Map<String, Set<String>> ownLinkIdsByNeighbour = new HashMap<>();
 
     public List<String> listConnected() {
         return List.copyOf(connectedIds);
@@ -37,6 +42,19 @@ public final class SessionTable {
         } else {
             depositKeeperIds.remove(neighbourId);
         }
+    }
+
+    void setReportedOwnLinks(String neighbourId, List<String> linkIds) {
+        ownLinkIdsByNeighbour.put(neighbourId, Set.copyOf(linkIds));
+    }
+
+    /** Returns whether the directory of {@code neighbourId} assigns {@code linkId} to this domain. */
+    boolean hasReportedOwnLink(String neighbourId, String linkId) {
+        return ownLinkIdsByNeighbour.getOrDefault(neighbourId, Set.of()).contains(linkId);
+    }
+
+    boolean isHeard(String neighbourId) {
+        return heardIds.contains(neighbourId);
     }
 
     void markHeard(String neighbourId) {

@@ -1,6 +1,7 @@
 package io.bwbroker.core.state;
 
 import io.bwbroker.proto.RecoveryState;
+import java.util.List;
 
 /** Operations on {@code RecoveryState}. */
 public final class RecoveryStates {
@@ -14,9 +15,16 @@ public final class RecoveryStates {
                 .clearRecoveredNeighbours()
                 .clearScans()
                 .clearIncarnation()
+                .clearLostNeighbours()
+                .addAllLostNeighbours(listLostNeighbours(previous))
                 .setSuspended(true)
                 .setAwaitsOperator(awaitsOperator || version > 0)
                 .setLostConfigVersion(version);
+    }
+
+    /** Returns the neighbours that only the lost configuration has. The operator gives them up by a forced resume. */
+    public static List<String> listLostNeighbours(RecoveryState state) {
+        return state.getSuspended() ? state.getLostNeighboursList() : List.of();
     }
 
     /** Returns whether the domain may accept tokens that it had revoked. */

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.RecoveryReport.NeighbourState;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.config.DescriptorSerials;
+import io.bwbroker.proto.AddLink;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.DomainDescriptor;
+import io.bwbroker.proto.Link;
+import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.ReservationRequest;
@@ -354,6 +358,113 @@ class RestartEvidenceTest {
         scenario.start("d2");
         scenario.runForMs(3_000);
         scenario.changeConfig("d1", closingImport);
+    }
+
+    /** Only d0 keeps the record, and the backup of d1 lacks their border. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void domainThatLacksLostBorderDoesNotVouch(boolean forcesResume) {
+        ConfigChange.Builder descriptorImport = createImport("d0");
+        scenario.changeConfig("d1", ConfigChange.newBuilder().setRemoveDescriptor("d0"));
+        Snapshot transitBackup = scenario.createSnapshot("d1");
+        scenario.changeConfig("d1", descriptorImport);
+        Snapshot lastBackup = scenario.createSnapshot("d2");
+        Reservation confirmed = scenario.reserve("final", 8_000).getValue();
+        scenario.stop("d0");
+        scenario.restore("d1", transitBackup);
+        scenario.restore("d2", lastBackup);
+        scenario.start("d1", "d2");
+        scenario.runForMs(10_000);
+
+        assertThat(scenario.getRecovery("d1").neighbours()).containsEntry("d0", NeighbourState.UNHEARD);
+        assertThat(scenario.getRecovery("d2").neighbours()).containsEntry("d1", NeighbourState.AWAITING_NEIGHBOUR);
+        if (forcesResume) {
+            scenario.await(scenario.checker.resume("d1", /* force= */ true)).getValue();
+            scenario.startAndResume("d2");
+            assertThat(scenario.getCounts("d1").hasRecovery()).isFalse();
+        } else {
+            scenario.changeConfig("d1", descriptorImport);
+            scenario.startAndResume("d0", "d1", "d2");
+            assertThat(scenario.reserve("final", 8_000).getValue()).isEqualTo(confirmed);
+            scenario.finish();
+        }
+    }
+
+    /** d1 takes l1 over from d2 after its backup. If {@code isOwnerLate}, the record of d0 precedes the evidence of d2. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoveredReservationOccupiesLinkThatWasTakenOver(boolean isOwnerLate) {
+        Snapshot backup = scenario.createSnapshot("d1");
+        scenario.changeConfig("d2", ConfigChange.newBuilder().setRemoveLink("l1"));
+        takeOverLink();
+        scenario.changeConfig("d0", createImport("d2"));
+        List.of("d0", "d2").forEach(id -> scenario.changeConfig(id, createImport("d1")));
+        Reservation confirmed = scenario.reserve("first", 8_000).getValue();
+        scenario.restore("d1", backup);
+        if (isOwnerLate) {
+            scenario.stop("d2");
+        }
+        scenario.start("d1");
+        scenario.runForMs(3_000);
+        scenario.start("d2");
+        scenario.runForMs(3_000);
+
+        assertThat(scenario.getRecovery("d1").conflicts()).isNotEmpty();
+        takeOverLink();
+        scenario.startAndResume("d1");
+        assertThat(scenario.reserve("first", 8_000).getValue()).isEqualTo(confirmed);
+        assertThat(scenario.reserve("second", 8_000).getValue().getRefusal().getLink())
+                .isEqualTo("l1");
+    }
+
+    @Test
+    void siteOfConflictIsBlockedFromItsAddition() {
+        Snapshot backup = scenario.createSnapshot("d1");
+        ConfigChange.Builder addition =
+                ConfigChange.newBuilder().setAddSite(FederationSpec.createCapacity("studio", 1_000));
+        scenario.changeConfig("d1", addition);
+        scenario.changeConfig("d2", createImport("d1"));
+        ReservationRequest request = Scenario.createRequest("d2", "d1", 1_000).toBuilder()
+                .setDestination("studio")
+                .build();
+        scenario.await(scenario.checker.reserve("d2", "first", request)).getValue();
+        scenario.restore("d1", backup);
+        scenario.start("d1");
+        scenario.runForMs(3_000);
+        scenario.await(scenario.checker.resume("d1", /* force= */ true)).getValue();
+        assertThat(scenario.getRecovery("d1").blockedLinks()).doesNotContain("studio");
+
+        scenario.checker.<DomainConfig>callLeader(
+                "d1", (node, callback) -> node.getBroker().changeConfig("operator", addition.build(), callback));
+
+        assertThat(scenario.await(scenario.checker.reserve("d2", "second", request))
+                        .getValue()
+                        .getRefusal()
+                        .getReason())
+                .isEqualTo(Refusal.Reason.CAPACITY);
+        scenario.finish();
+    }
+
+    private void takeOverLink() {
+        scenario.changeConfig("d1", createImport("d2"));
+        scenario.changeConfig(
+                "d1",
+                ConfigChange.newBuilder()
+                        .setAddLink(AddLink.newBuilder()
+                                .setLink(
+                                        Link.newBuilder().setId("l1").setA("d1").setB("d2"))
+                                .setCapacityMbps(10_000)));
+    }
+
+    private ConfigChange.Builder createImport(String domainId) {
+        DomainConfig config = scenario.federation
+                .getDomain(domainId)
+                .getLeader()
+                .getBroker()
+                .getLocalView()
+                .getConfig();
+        return ConfigChange.newBuilder()
+                .setPutDescriptor(DescriptorSerials.exportDescriptor(domainId, config.getDirectory()));
     }
 
     private ClientCall<Reservation> reserve(String originId, String requestId, String lastId, long mbps) {
