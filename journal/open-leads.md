@@ -20,7 +20,7 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 | Feeds | In one of four fault runs, the listing of feeds had a rerouted backup as `releasing`, and that of reservations as `released`. The reroute was 2 s old, so the two reads may have raced. |
 | Upgrades | `acceptance.rolling_upgrade` fails `check_charges`: once by a setup fee from `adc90eb`, and 18 times from `afa51d9`. The checker may know only the new credit rules. An `adc90eb` origin misstates `cost_micros` beside an upgraded carrier. |
 | Upgrades | The migration can drop a limit or labels that the replacement of a later part had set, or a backup's own destination. Its repair splits off a rebooking, which changes that feed's ID. It is skipped if a deposit precedes it. |
-| Restores | A deposit that precedes the recovery of older ones may leave a gap at a neighbour that lagged. Neighbours keep deposits without a quota. |
+| Restores | Neighbours keep deposits without a quota. |
 | Commands | A workbook's time format that ends in `KO`, `LT`, `UK` or `LOCAL` is an error, although `adc90eb` read it. Ditto marks that start in a short row hide the next row. A repair of a terminated extension also buys a released part of the backup. A row that was released elsewhere, deleted and added again stays `released`. |
 | Checks | `ChangeFaultTest` once had a reservation `releasing` after its replacement's 201, at a load average of 100. |
 | Checks | A model reviewer judged these looser than before. `audit` skips the links of every past route, and accepts records of a customer without a token. `FeedChecker.checkIndirectReplacement` ignores the request in its two early returns. |

@@ -19,7 +19,8 @@ A plain request has no deposit, so its retry is still a new request. `Reservatio
 | Refuse nothing while a neighbour is pending | No request that does not fit would get an answer beside a dead carrier, which is what `--force` is for. |
 | Release the returning commit | The carriers keep their fees, so a refused request would still cost money, and the first answer was 201. |
 
-**Left.** These are the documented risks of `--force`. The retry of a plain request gets 409 until the neighbour returns. If it is confirmed on another path, both attempts are charged.
+**Left.** These are the documented risks of `--force`. The retry of a plain request gets 409 until the neighbour returns. If it is confirmed on another path, both attempts are charged,
+as `known-bugs/core/forced_resume_books_retry_twice.py` shows. Avoiding that needs a deposit of every request. Releasing the original needs a release without a reservation of its own, which was not attempted.
 
 **Tests.** `DepositTest.retryOfAGroupWaitsForTheNeighbourThatHasItsMember`, `depositedRequestIsUnavailableUntilItsNeighbourReturns` and `returnedCommitReplacesTheRefusalOfItsRetry`.
 On nodes, `test_forced_resume_keeps_outcomes_that_only_dead_neighbour_has` in `acceptance/test_deposits.py`.
