@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from acceptance.promises import LIVE_STATES, find_request_times, get_related_id, is_reroute, list_by_outcome
-from acceptance.record import Record, is_in_progress
+from acceptance.record import Outage, Record, is_in_progress
 from acceptance.topology import Json, list_links
 
 # By domain ID and customer, which is empty for the operator's feed.
@@ -33,8 +33,21 @@ def check_reports(record: Record) -> Iterator[str]:
                 yield f"{reservation_id} is impaired, but no reroute was refused"
 
 
+def adds_load(record: Record, reservation: Json, outage: Outage) -> bool:
+    """Returns whether `reservation` needs more during `outage` than it and its group have replaced on that link."""
+    group_id = get_related_id(reservation, "group_id")
+    members = [other for other in record.reservations.values() if group_id == get_related_id(other, "group_id")]
+    replaced_ids = {get_related_id(member, "replaces") for member in (members if group_id else [reservation])}
+    replaced = [old for old_id, old in record.reservations.items() if old_id in replaced_ids and outage.affects(old)]
+    start, end = max(reservation["start"], outage.start), min(reservation["end"], outage.end)
+    return any(
+        sum(old["mbps"] for old in replaced if old["start"] <= instant < old["end"]) < reservation["mbps"]
+        for instant in [start, *(old["end"] for old in replaced if start < old["end"] < end)]
+    )
+
+
 def check_outages(record: Record) -> Iterator[str]:
-    """Nothing is sold during an outage."""
+    """Nothing more is sold during an outage."""
     put_sent_s = find_request_times(record)
     answered_s = {call.reservation_id: call.received_s for call in reversed(record.calls) if call.status == 201}
     for reservation in list_by_outcome(record, "confirmed"):
@@ -42,7 +55,8 @@ def check_outages(record: Record) -> Iterator[str]:
         for outage in record.outages:
             if outage.accepted_s < put_sent_s[reservation_id] and outage.affects(reservation):
                 if answered_s.get(reservation_id, float("inf")) <= outage.withdrawal_sent_s:
-                    yield f"{reservation_id} was sold during outage={outage}"
+                    if adds_load(record, reservation, outage):
+                        yield f"{reservation_id} was sold during outage={outage}"
 
 
 def check_reroute_costs(record: Record) -> Iterator[str]:

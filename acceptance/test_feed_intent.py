@@ -71,6 +71,12 @@ class FeedIntentTest(FeedTestCase):
             self.assert_covered(self.get_feed(), "primary", 1800, 1800 + HOUR_S)
         self.assertEqual(self.get_feed()["net_micros"], net_micros - credit_micros)
 
+    def test_release_of_the_extra_time_of_a_resizing_revision_keeps_the_match(self) -> None:
+        self.book_feed()
+        self.call_feed(201, "PUT", "/revisions/extra", {"extend_s": 600, "mbps": 500})
+        self.call_api(200, "DELETE", f"reservations/{self.feed_id}:extra")
+        self.assert_covered(self.get_feed(), "primary", 0, HOUR_S)
+
     def test_releases_of_two_extensions_keep_a_moved_match(self) -> None:
         self.book_feed()
         for offset_s in (1200, 25 * HOUR_S):

@@ -9,3 +9,5 @@
 `RouteSearchTest.leavesATransitDomainThatRefusesRouteAfterRoute` now uses a rule on the links' names, so that each refusal still excludes one route.
 
 **Test.** `FeedRoutingTest.ruleOnTheNumberOfLinksRefusesAllParallelLinksAtOnce`.
+`known-bugs/core/path_rule_is_reported_as_timeout.py` shows the open case, and is expected to fail. Its fix needs a refusal that names the links on which the
+rule's result depends, which was not attempted.

@@ -5,8 +5,7 @@ event.
 
 **Cause.** A reservation with any failed access link was no candidate for a reroute.
 
-**Fix.** It is a candidate if any inter-domain link is out, so the customer gets the refusal and its reason. This is only a part: the reroute still succeeds
-only once the access link is back, because nothing is sold on a link during its outage. Buying only the time around that outage was rejected, since the feed
-would keep a gap after a withdrawal.
+**Fix.** It is a candidate if any inter-domain link is out. The reroute adds no load to the access link, so it is
+admitted there; see [feed-29](feed-29-outage-blocks-release.md).
 
-**Test.** `FeedRoutingTest.rerouteBesideAnOutageOfAnAccessLinkIsRefusedUntilThatHasEnded`.
+**Test.** `OutageReplacementTest.rerouteKeepsAnAccessLinkDuringItsOutage`.

@@ -15,8 +15,8 @@ inherits the list. If a change releases that reservation, one of its members ado
 transaction (`PartialRelease`) and drops the entry, so a repetition does nothing.
 
 **Cost.** New optional fields. Such a `DELETE` needs every carrier of the path, and otherwise gets 503 and releases nothing. A cut in the middle of a
-reservation buys its later half anew, with a setup fee. A reservation lists at most 32 extra times. The ID of a further one stands for nothing, as does one
-whose listing reservation was terminated or released by its own ID, and one that a move under `adc90eb` has released.
+reservation buys its later half anew, with a setup fee. A reservation lists at most 32 extra times. [feed-35](feed-35-lost-extra-time.md) has the cases in which an
+entry was lost.
 
 **Test.** `ExtraTimeModelTest` compares random extensions, moves, reroutes and releases with a model that knows no reservations.
 `acceptance/test_feed_intent.py` has the case on real processes. `FeedChecker` now takes the start of extra time from the stored list, which that model checks

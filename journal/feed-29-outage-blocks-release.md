@@ -4,8 +4,14 @@
 
 **Cause.** It buys a shorter reservation, and nothing is sold on a link during its outage. feed-19 and feed-25 have the same cause.
 
-**Still open.** The answer is now 503, so a client repeats it, and it succeeds once the outage has ended or is withdrawn. Buying only the time around the outage
-would leave a gap in the match after a withdrawal. The full fix is to admit a replacement that adds no load to the link, and to send its origin the notice of
-the outage. That needs an exception to D5 and to its two checkers, and was not attempted.
+**Options.** A first change made the answer 503, so that a client repeats it. Buying only the time around the outage would leave a gap in the match after a
+withdrawal. Copying the old reservation's outages at the origin would keep one that its owner has withdrawn before the new hold.
 
-**Test.** `known-bugs/core/outage_blocks_release_of_extra_time.py` is expected to fail. It now sends the `DELETE` for at most 10 s, because 503 is not final.
+**Fix.** An outage leaves a capacity of 0 instead of a negative one, so the load that a replacement shares counts as free (`MaintenanceSchedule`). The owner
+sends the notice as soon as such a hold is durable (`OutageAnnouncer.announceToHold`). The origin keeps a notice that precedes the confirmation, and stores it
+with that, so no false `restored` comes in between.
+
+**Cost.** D5 now reads "no load is added". `DomainModel` and `check_outages` verify that instant by instant, in place of "no hold". If the notice is lost, or the
+origin's leader changes, or a transaction has over 256 notices, the feed is `ok` until the repetition, and `restored` precedes `impaired`.
+
+**Test.** `OutageReplacementTest`.

@@ -226,6 +226,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         OutageHandler outages = new OutageHandler(state, reader, environment, configChanges, notices);
         coordinator.addResumeListener(terminations::resumeTerminations);
         coordinator.addResumeListener(outages::resumeAnnouncements);
+        coordinator.getParticipant().setOverlapListener(outages::announceToReplacement);
         GroupHandler groups = new GroupHandler(log, coordinator, customers);
         leadership = new Leadership(
                 log,

@@ -9,8 +9,10 @@ import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Outage;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -43,7 +45,7 @@ final class OutageAnnouncer {
                     .forEach(task -> completionListener.accept(task.outage)));
         }
 
-        /** A hold that is there now may commit later, and no other can be placed. */
+        /** A hold that is there now may commit later. Only a replacement's can follow, which {@link #announceToHold} covers. */
         private Sweep.PageReader<Hold> startPass() {
             ImmutableList<Task> all = ImmutableList.copyOf(tasks);
             state.getHolds().getHolds().stream()
@@ -83,6 +85,9 @@ final class OutageAnnouncer {
     private final NoticeSender notices;
     private final Consumer<Outage> completionListener;
     private final Set<Task> waitingTasks = new LinkedHashSet<>();
+    /** The sources of the notices of {@link #announceToHold}, so that many evicted ones cause one sweep. */
+    private final Map<Task, Announcement> fallbacksByTask = new HashMap<>();
+
     private int runningCount;
 
     /** {@code completionListener} receives each outage once every origin has recorded it. */
@@ -101,6 +106,23 @@ final class OutageAnnouncer {
             // A sweep opens a new entry, which would delay the announcement of the log position beyond the answer.
             reader.scheduler().enqueue(this::startWaitingTasks);
         });
+    }
+
+    /** Tells the origin of the new {@code hold} about the outages in force. The sweep runs only if a notice is evicted. */
+    void announceToHold(Hold hold) {
+        String reservationId = hold.getAllocation().getReservationId();
+        List<Task> tasks = state.getConfig().getMessage().getOutagesList().stream()
+                .filter(outage -> !outage.hasWithdrawnAtS() && Disruptions.isAffected(hold.getAllocation(), outage))
+                .map(outage -> new Task(outage, reservationId.substring(0, reservationId.indexOf('/'))))
+                .toList();
+        if (!tasks.isEmpty()) {
+            fallbacksByTask.keySet().removeIf(task -> !isCurrent(task));
+            // A later leader withdraws the outage only for a hold that it has.
+            reader.log()
+                    .runWhenAllDurable(() -> tasks.forEach(task -> fallbacksByTask
+                            .computeIfAbsent(task, _ -> new Announcement(List.of(task)))
+                            .sendNotices(hold)));
+        }
     }
 
     /** Outages that are in force go first, and withdrawn ones leave them a sweep. */

@@ -10,6 +10,7 @@ import io.bwbroker.core.state.ConfigChanges;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Outage;
 import java.util.HashSet;
 import java.util.List;
@@ -49,6 +50,11 @@ public final class OutageHandler {
     /** Announces every outage again, because an earlier leader may not have finished, and a recovery may have returned allocations. */
     public void resumeAnnouncements() {
         announcer.announce(state.getConfig().getMessage().getOutagesList(), "");
+    }
+
+    /** A replacement that adds no load is admitted during an outage, whose sweep may have ended before {@code hold} was placed. */
+    public void announceToReplacement(Hold hold) {
+        announcer.announceToHold(hold);
     }
 
     /** Tells an origin that has lost data about every outage again. The ended and withdrawn ones still determine its credits. */

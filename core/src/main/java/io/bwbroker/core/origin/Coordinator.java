@@ -1,5 +1,7 @@
 package io.bwbroker.core.origin;
 
+import com.google.common.collect.ImmutableMultimap;
+import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
@@ -23,6 +25,7 @@ import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.SignalBatches;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.DecisionRecord;
+import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Refusal;
@@ -261,20 +264,21 @@ public final class Coordinator implements OriginListener {
 
     /** Applies the revisions and starts the releases of {@code group}, which has no member to negotiate. It is stored if it has an ID. */
     void applyChanges(Group group) {
-        appendConfirmation(group, List.of());
+        appendConfirmation(group, List.of(), ImmutableMultimap.of());
     }
 
     /**
      * Confirms {@code members} and the revisions of {@code group} in one entry, and returns the releases that it has started. Their records
      * follow that entry, because a new leader derives them from it.
      */
-    List<Release> appendConfirmation(Group group, List<Reservation> members) {
+    List<Release> appendConfirmation(
+            Group group, List<Reservation> members, Multimap<ByteString, Disruption> outagesByAttempt) {
         List<Reservation> releasing = new ArrayList<>();
         log.appendAtomically(() -> {
             if (members.isEmpty() && !group.getGroupId().isEmpty()) {
                 log.append(LogRecord.newBuilder().setGroup(group));
             }
-            releasing.addAll(feeds.appendConfirmation(group, members));
+            releasing.addAll(feeds.appendConfirmation(group, members, outagesByAttempt));
         });
         feeds.listReservations(group.getCustomer(), group.getReleasedRequestIdsList()).stream()
                 .map(Reservations::getFeedId)

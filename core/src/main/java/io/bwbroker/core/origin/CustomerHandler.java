@@ -409,7 +409,10 @@ public final class CustomerHandler {
     /** Returns the reservation with {@code key}, or the last replacement that the origin has made of it, unless that is released. */
     private Reservation getPresentVersion(ByteString key) {
         Reservation reservation = getExisting(key);
-        return reservation.getReplacedBy().isEmpty() && !reservation.hasGroupRelease()
+        // Extra time can outlast the termination of its own reservation.
+        return reservation.getReplacedBy().isEmpty()
+                        && !reservation.hasGroupRelease()
+                        && !(Reservations.isTerminated(reservation) && NamedPart.isExtraTime(reservation))
                 ? reservation
                 : NamedPart.resolve(coordinator.getFeeds().getFeed(reservation), reservation)
                         .present();
@@ -429,7 +432,22 @@ public final class CustomerHandler {
                                         getPresentVersion(Reservations.createKey(reservation))
                                                 .getAttempt()),
                                 call,
-                                handler));
+                                () -> {
+                                    checkTracked(getExisting(Reservations.createKey(reservation)));
+                                    handler.run();
+                                }));
+    }
+
+    private void checkTracked(Reservation named) {
+        if (Reservations.wasConfirmed(named) && !Reservations.isUnreleased(named) && NamedPart.isExtraTime(named)) {
+            FeedState feed = coordinator.getFeeds().getFeed(named);
+            if (NamedPart.resolve(feed, named).isUntracked(feed)) {
+                throw new InvalidInputException(
+                        "request_id",
+                        "a revision has merged too many extensions to identify the extra time " + named.getRequestId()
+                                + "; nothing is released, so shorten the feed with a revision");
+            }
+        }
     }
 
     /** Passes the reservation to {@code handler}, once it is not one that may be confirmed but looks pending. */

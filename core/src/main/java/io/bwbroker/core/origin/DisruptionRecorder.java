@@ -84,6 +84,10 @@ public final class DisruptionRecorder {
                     && recordOutage(reservation, disruption)) {
                 answer.accept("");
             } else {
+                Transaction.Member member = coordinator.findMember(key);
+                if (member != null) {
+                    member.getTransaction().deferOutage(local.key(), disruption);
+                }
                 onDeferred.run();
             }
         });

@@ -1,7 +1,9 @@
 package io.bwbroker.core.origin;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
@@ -15,6 +17,7 @@ import io.bwbroker.core.model.feed.LegacyMembers;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.ledger.OutageList;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
@@ -211,14 +214,18 @@ final class Feeds {
     /**
      * Appends the confirmation of {@code members}, and the revisions of {@code group}. The caller makes the records atomic.
      *
+     * @param outagesByAttempt the notices that have preceded the confirmation. A member that joins a feed gets them at once, because the
+     *     feed would otherwise be reported as restored in between.
      * @return the reservations that these replace or release, which are stored as {@code RELEASING}. Releases beyond one
      *     {@link ReleasePage} are left to {@link PendingReleases}.
      */
-    List<Reservation> appendConfirmation(Group group, List<Reservation> members) {
+    List<Reservation> appendConfirmation(
+            Group group, List<Reservation> members, Multimap<ByteString, Disruption> outagesByAttempt) {
         Map<String, FeedEditor> editorsByFeedId = new LinkedHashMap<>();
         Function<Reservation, FeedEditor> getEditor = member ->
                 editorsByFeedId.computeIfAbsent(Reservations.getFeedId(member), _ -> new FeedEditor(getFeed(member)));
         List<Reservation> releasing = new ArrayList<>();
+        Multimap<String, Event> impairmentsByFeedId = ArrayListMultimap.create();
         boolean recovered =
                 members.stream().anyMatch(member -> state.findOpenReservation(Reservations.createKey(member)) == null);
         // A feed starts before it changes, and a backup is compared with the primary that it will have.
@@ -233,6 +240,19 @@ final class Feeds {
                             .clearLockedFeedIds()
                             .build();
             boolean joins = isChange(member) && !isListed(member);
+            if (joins && outagesByAttempt.containsKey(member.getAttempt())) {
+                member = addOutages(member, outagesByAttempt.get(member.getAttempt()));
+                for (Disruption outage : member.getDisruptionsList()) {
+                    getEditor.apply(member).addOutage(outage);
+                    impairmentsByFeedId.put(
+                            member.getFeedId(),
+                            Disruptions.setCause(Event.newBuilder(), outage)
+                                    .setType(Event.Type.IMPAIRED)
+                                    .setRequestId(member.getRequestId())
+                                    .setFeedId(member.getFeedId())
+                                    .build());
+                }
+            }
             List<Reservation> replaced =
                     joins ? addMember(getEditor.apply(member), member, /* confirming= */ true) : List.of();
             log.append(LogRecord.newBuilder()
@@ -281,6 +301,11 @@ final class Feeds {
             LogRecord.Builder record = createRecord(
                     editor.buildState(),
                     Event.newBuilder().setCause(reroute ? "reroute" : "").build());
+            List<Event> healthEvents = List.copyOf(record.getFeed().getEventsList());
+            record.getFeedBuilder()
+                    .clearEvents()
+                    .addAllEvents(impairmentsByFeedId.get(feedId))
+                    .addAllEvents(healthEvents);
             if (revisedIds.contains(feedId) && !group.getGroupId().isEmpty()) {
                 record.getFeedBuilder()
                         .addEvents(
@@ -289,6 +314,17 @@ final class Feeds {
             log.append(record);
         });
         return releasing;
+    }
+
+    private Reservation addOutages(Reservation member, Collection<Disruption> notices) {
+        List<Disruption> outages = member.getDisruptionsList();
+        for (Disruption notice : notices) {
+            outages = Objects.requireNonNullElse(
+                    new OutageList(outages, member.getStartS(), member.getEndS())
+                            .applyNotice(notice, clockGuard.getPastEndS()),
+                    outages);
+        }
+        return member.toBuilder().clearDisruptions().addAllDisruptions(outages).build();
     }
 
     /**
@@ -327,6 +363,14 @@ final class Feeds {
                         /* confirming= */ false);
         if (!Reservations.isUnreleased(member)) {
             editor.addRelease(member);
+            // A replacement or a revision has passed the list on, and a recovery returns records in any order.
+            if (receipt == null
+                    && member.getReplacedBy().isEmpty()
+                    && !member.hasGroupRelease()
+                    && listOpenRequests(member.getCustomer(), Reservations.getFeedId(member))
+                            .isEmpty()) {
+                editor.transferExtraTimes(member, getNowS());
+            }
         }
         Reservation deposited = receipt == null ? null : findDeposited(member);
         boolean isDeposited =

@@ -7,6 +7,7 @@ import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.feed.FeedPlanner;
 import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.NamedPart;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.names.Identifiers;
@@ -188,7 +189,7 @@ final class GroupPlan {
             }
         }
         for (Reservation member : plan.members()) {
-            String memberId = createRequestId(feed, member, revisionId);
+            String memberId = createRequestId(feed, member, revision, revisionId);
             members.add(member.toBuilder()
                     .setRequestId(memberId)
                     .setGroupId(group.getGroupId())
@@ -234,12 +235,14 @@ final class GroupPlan {
         }
     }
 
-    /** Prefers an ID that the customer can predict. */
-    private String createRequestId(FeedState feed, Reservation member, String revisionId) {
+    /** Prefers an ID that the customer can predict. That of a revision with {@code extend_s} stands for the extra time alone. */
+    private String createRequestId(FeedState feed, Reservation member, FeedRevision revision, String revisionId) {
         boolean backup = !Reservations.isPrimary(member);
-        String requestId = member.getFeedId()
-                + (backup ? ":backup" : "")
-                + (backup && !feed.getIntent().containsBackups(member.getLegId()) ? "" : ":" + revisionId);
+        boolean newBackup = backup && !feed.getIntent().containsBackups(member.getLegId());
+        boolean addsExtraTime = !member.getRequest().hasReplaces() && NamedPart.isExtraTime(member);
+        String requestId = revision.hasExtendS() && !newBackup && !addsExtraTime
+                ? coordinator.createRequestId(group.getCustomer(), "revision-")
+                : member.getFeedId() + (backup ? ":backup" : "") + (newBackup ? "" : ":" + revisionId);
         while (!Identifiers.isValidRequestId(requestId)
                 || feeds.findReservation(group.getCustomer(), requestId) != null
                 || group.getRequestIdsList().contains(requestId)) {

@@ -16,6 +16,7 @@ import io.bwbroker.proto.FeedChange;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.Hop;
+import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -146,7 +147,10 @@ record PartialRelease(Coordinator coordinator, FeedState feed, Reservation prese
             if (!Reservations.wasConfirmed(outcome)
                     && !outcome.getRefusal().getRule().equals(Limits.GROUP_RULE)) {
                 throw new InvalidInputException(
-                        Reply.Kind.UNAVAILABLE,
+                        // A repetition does not help until the customer has raised the limit.
+                        outcome.getRefusal().getReason() == Refusal.Reason.PRICE
+                                ? Reply.Kind.INVALID
+                                : Reply.Kind.UNAVAILABLE,
                         "request_id",
                         "a revision has merged this extra time with other time of the feed, whose reservation cannot be shortened: "
                                 + outcome.getRefusal().getDetail());

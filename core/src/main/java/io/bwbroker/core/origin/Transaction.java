@@ -1,5 +1,8 @@
 package io.bwbroker.core.origin;
 
+import com.google.common.collect.ImmutableMultimap;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.InvalidInputException;
@@ -146,6 +149,8 @@ final class Transaction {
 
     private boolean inherited;
     private int committedCount;
+    /** By attempt. Created on first use, because a plain setup has none. */
+    private @Nullable Multimap<ByteString, Disruption> deferredOutages;
 
     /** {@code reservations} are all undecided or all committing. */
     Transaction(Coordinator coordinator, @Nullable Group group, List<Reservation> reservations) {
@@ -396,6 +401,18 @@ final class Transaction {
         return writeOff != null;
     }
 
+    /** Keeps the notice of {@code outage} for the confirmation of {@code attempt}. A further one is recorded when its owner repeats it. */
+    void deferOutage(ByteString attempt, Disruption outage) {
+        if (deferredOutages == null) {
+            deferredOutages = LinkedHashMultimap.create();
+        }
+        // This bounds what the outages and their events add to the entry of the confirmation.
+        if (deferredOutages.size() < Limits.MAX_GROUP_SIZE
+                && deferredOutages.get(attempt).size() < Disruptions.MAX_COUNT) {
+            deferredOutages.put(attempt, outage);
+        }
+    }
+
     private void confirm() {
         if (inherited && writeOffWithSibling()) {
             return;
@@ -413,7 +430,8 @@ final class Transaction {
         }
         List<Release> releases = coordinator.appendConfirmation(
                 Objects.requireNonNullElse(group, Group.getDefaultInstance()),
-                members.stream().map(member -> getCurrent(member).build()).toList());
+                members.stream().map(member -> getCurrent(member).build()).toList(),
+                Objects.requireNonNullElse(deferredOutages, ImmutableMultimap.of()));
         members.forEach(member -> member.reservation = getCurrent(member).build());
         if (group == null) {
             first.reservation = coordinator.getFeeds().addLists(first.reservation);

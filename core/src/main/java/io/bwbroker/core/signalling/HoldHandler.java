@@ -22,6 +22,7 @@ import io.bwbroker.proto.Overlap;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Signal;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ final class HoldHandler {
     private final CommitReceipts receipts;
     private final ReleaseHandler releases;
     private final ContentionQueue queue = new ContentionQueue();
+    private Consumer<Hold> overlapListener = _ -> {};
     private boolean queueCheckPending;
 
     HoldHandler(
@@ -64,6 +66,10 @@ final class HoldHandler {
         this.signer = signer;
         this.refusals = refusals;
         this.receipts = receipts;
+    }
+
+    void setOverlapListener(Consumer<Hold> listener) {
+        overlapListener = listener;
     }
 
     void onHold(LocalAttempt local) {
@@ -240,6 +246,9 @@ final class HoldHandler {
         }
         Participation participation = participations.add(receipts.updateOriginReceipt(local, hold), hold, entry);
         participation.revocable = true;
+        if (!verdict.overlaps().isEmpty()) {
+            overlapListener.accept(hold.toHold());
+        }
         forwardHold(participation);
     }
 

@@ -211,6 +211,11 @@ public final class Participant implements NeighbourListener {
         abortedListener = listener;
     }
 
+    /** {@code listener} receives each new hold that overlaps a replaced allocation, before this domain votes on it. */
+    public void setOverlapListener(Consumer<Hold> listener) {
+        holds.setOverlapListener(listener);
+    }
+
     /** Gives up the hold of {@code local}, which does not originate here. */
     public void writeOffHold(LocalAttempt local) {
         holds.writeOff(Objects.requireNonNull(participations.find(local.getAttemptKey())));

@@ -59,7 +59,9 @@ public final class LinkTable {
                         config.getMaintenanceWindowsList().stream(),
                         config.getOutagesList().stream()
                                 .filter(outage -> !outage.hasWithdrawnAtS())
-                                .map(ConfigEditor::createWindow))
+                                .map(outage -> ConfigEditor.createWindow(outage).toBuilder()
+                                        .setId(LinkCalendar.OUTAGE_WINDOW_ID)
+                                        .build()))
                 .collect(Collectors.groupingBy(MaintenanceWindow::getLink));
         for (LinkCapacity capacity : config.getCapacitiesList()) {
             calendars
@@ -90,13 +92,19 @@ public final class LinkTable {
                 .allMatch(linkId -> hasFreeCapacityOnLink(linkId, allocation, ignored));
     }
 
-    /** Enforces the first promise: committed plus held load never exceeds a capacity. */
+    /** Enforces the first promise: committed plus held load never exceeds a capacity. Call it before the shared load is subtracted. */
     void checkFreeCapacity(LoggedHold hold) {
         Load load = hold.getLoad();
         for (int i = 0; i < load.links().size(); i++) {
             String linkId = load.links().get(i);
             LinkCalendar calendar = getCalendar(linkId);
-            if (!calendar.hasFreeCapacity(load.startS(), load.endS(), load.mbps())) {
+            if (!calendar.hasFreeCapacity(load.startS(), load.endS(), load.mbps())
+                    && !hasFreeCapacityOnLink(
+                            linkId,
+                            hold.toAllocation(),
+                            hold.getExtension().getOverlapsList().stream()
+                                    .flatMap(overlap -> overlap.getLoadsList().stream())
+                                    .toList())) {
                 throw new IllegalStateException(
                         "mbps=" + load.mbps() + " of " + hold.getAttempt().getReservationId() + " exceeds freeMbps="
                                 + calendar.getFreeMbps(load.startS(), load.endS()) + " on linkId=" + linkId);

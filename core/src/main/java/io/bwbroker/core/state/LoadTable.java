@@ -76,10 +76,10 @@ final class LoadTable {
     }
 
     void placeHold(LoggedHold logged, Transaction transaction) {
+        links.checkFreeCapacity(logged);
         if (logged.getExtension().getOverlapsCount() > 0) {
             overlaps.onHoldPlaced(logged.toHold(), transaction);
         }
-        links.checkFreeCapacity(logged);
         applyTransition(logged.getLoad(), logged, Transition.ADD, transaction);
     }
 

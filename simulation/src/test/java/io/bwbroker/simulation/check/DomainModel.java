@@ -20,6 +20,7 @@ import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.LinkCapacity;
 import io.bwbroker.proto.MaintenanceWindow;
+import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Overlap;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
@@ -160,12 +161,7 @@ public final class DomainModel {
         Allocation allocation = hold.getAllocation();
         checkOverlaps(hold);
         checkCapacity(allocation.getLinksList());
-        verify(
-                allocation.getLinksList().stream()
-                        .noneMatch(linkId -> hasOutage(linkId, allocation.getStartS(), allocation.getEndS())),
-                "%s holds %s during an outage",
-                id,
-                allocation);
+        checkNoLoadDuringOutages(hold);
         prices.checkHold(hold, config.getTerms().getPricing());
 
         String upstream = hold.getUpstreamDomain();
@@ -179,6 +175,30 @@ public final class DomainModel {
                     holdCount,
                     upstream,
                     id);
+        }
+    }
+
+    /** During an outage, {@code hold} must share all of its load on that link with replaced allocations. */
+    private void checkNoLoadDuringOutages(Hold hold) {
+        List<Allocation> loads = listLoad(hold).toList();
+        for (Outage outage : config.getOutagesList()) {
+            List<Allocation> linkLoads = loads.stream()
+                    .filter(load ->
+                            !outage.hasWithdrawnAtS() && load.getLinksList().contains(outage.getLink()))
+                    .toList();
+            verify(
+                    linkLoads.stream()
+                            .flatMap(load -> Stream.of(load.getStartS(), load.getEndS(), outage.getStartS()))
+                            .filter(timeS -> outage.getStartS() <= timeS && timeS < outage.getEndS())
+                            .allMatch(timeS -> linkLoads.stream()
+                                            .filter(load -> load.getStartS() <= timeS && timeS < load.getEndS())
+                                            .mapToLong(Allocation::getMbps)
+                                            .sum()
+                                    == 0),
+                    "%s adds the load of %s during %s",
+                    id,
+                    hold,
+                    outage);
         }
     }
 

@@ -76,6 +76,7 @@ public final class FederationModel implements Observer {
     public void onEntryCommitted(SimulatedDomain source, List<Write> writes) {
         DomainModel domain = domains.get(source.getId());
         List<Hold> earlierHolds = domain.listHolds();
+        domain.feeds.setMaxClockErrorMs(source.getMaxClockErrorMs());
         writes.forEach(write -> domain.apply(write, source.getMaxMajorityTimeMs() / 1000));
         domain.checkGroups();
         for (Hold hold : earlierHolds) {

@@ -2,6 +2,7 @@ package io.bwbroker.simulation.check;
 
 import static com.google.common.base.Verify.verify;
 
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Requests;
@@ -31,8 +32,17 @@ final class FeedChecker {
 
     private final Set<String> unprotectedIds = new HashSet<>();
 
+    /** The requests that replace extra time of which nothing is booked. */
+    private final Set<String> obsoleteRequestIds = new HashSet<>();
+
+    private long maxClockErrorMs;
+
     FeedChecker(DomainModel origin) {
         this.origin = origin;
+    }
+
+    void setMaxClockErrorMs(long errorMs) {
+        maxClockErrorMs = errorMs;
     }
 
     void putFeed(Feed feed) {
@@ -68,6 +78,12 @@ final class FeedChecker {
     /** {@code previous} is null for a new request. */
     void checkReservation(Reservation previous, Reservation reservation) {
         checkNotDeleted(reservation);
+        verify(
+                !obsoleteRequestIds.contains(reservation.getRequestId())
+                        || reservation.getPhase() == Reservation.Phase.UNDECIDED
+                        || reservation.getPhase() == Reservation.Phase.REFUSED,
+                "%s replaces extra time that is not booked",
+                reservation);
         if (previous == null
                 && reservation.getPhase() == Reservation.Phase.UNDECIDED
                 && !reservation.getFeedId().isEmpty()) {
@@ -76,7 +92,7 @@ final class FeedChecker {
                         !Outcomes.isPending(other)
                                 || other.equals(reservation)
                                 || (reservation.getRequest().getReroute()
-                                        && other.getPhase() == Reservation.Phase.COMMITTING
+                                        && isStalledCommit(other, reservation.getArrivalMs())
                                         && !other.getRequest()
                                                 .getReplaces()
                                                 .equals(reservation.getRequest().getReplaces()))
@@ -98,6 +114,12 @@ final class FeedChecker {
         }
     }
 
+    /** Each of the two times may come from a wrong clock. */
+    private boolean isStalledCommit(Reservation change, long timeMs) {
+        return change.getPhase() == Reservation.Phase.COMMITTING
+                && timeMs - change.getArrivalMs() + 2 * maxClockErrorMs >= 2 * Limits.DEADLINE_MS;
+    }
+
     /** A reroute or a revision of a running reservation does not move its start. Extra time counts from its own start. */
     private void checkIndirectReplacement(Reservation replacement) {
         Reservation named = getReservation(Requests.getSent(replacement).getReplaces());
@@ -114,14 +136,26 @@ final class FeedChecker {
         }
         if (!named.getExtraTimes().getMerged() && findOwnExtraTime(named).isPresent()) {
             if (!Reservations.isUnreleased(old)) {
-                // No extra time is left to count from, and the request is refused.
+                // No extra time is left to count from, so the request must be refused.
+                obsoleteRequestIds.add(replacement.getRequestId());
                 return;
             }
             startS = findOwnExtraTime(old).map(time -> time.getStartS() + intent.getShiftS()).stream()
                     .reduce(startS, Math::max);
             if (startS > old.getStartS()
                     && findOwnExtraTime(old).orElseThrow().getEndS() + intent.getShiftS() != old.getEndS()) {
-                verify(replacement.getEndS() == old.getEndS(), "%s changes time that is not its own", replacement);
+                long endS = findOwnExtraTime(old).orElseThrow().getEndS() + intent.getShiftS();
+                verify(
+                        RequestChecker.computeEndS(replacement.getRequest(), startS, endS) == endS
+                                && (!replacement.getRequest().hasStartS()
+                                        || replacement.getRequest().getStartS() == startS),
+                        "%s ignores the interval that its request asks for",
+                        replacement);
+                verify(
+                        replacement.getStartS() == Math.max(old.getStartS(), replacement.getArrivalMs() / 1000)
+                                && replacement.getEndS() == old.getEndS(),
+                        "%s changes time that is not its own",
+                        replacement);
                 return;
             }
         }

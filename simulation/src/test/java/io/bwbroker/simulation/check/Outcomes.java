@@ -2,6 +2,7 @@ package io.bwbroker.simulation.check;
 
 import static com.google.common.base.Verify.verify;
 
+import io.bwbroker.proto.ExtraTimeList;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 
@@ -46,6 +47,12 @@ public final class Outcomes {
                 .clearReleasePending()
                 .clearEffectiveRequest()
                 .clearBackups();
+        // A reservation can take over the extra time of a released one, but its own stays as it is.
+        outcome.setExtraTimes(ExtraTimeList.newBuilder()
+                .setMerged(reservation.getExtraTimes().getMerged())
+                .addAllEntries(reservation.getExtraTimes().getEntriesList().stream()
+                        .filter(entry -> !entry.hasChainHash())
+                        .toList()));
         outcome.getHopsBuilderList().forEach(hop -> hop.clearCreditMicros().clearReleasedAtS());
         return outcome.build();
     }

@@ -19,6 +19,7 @@ public final class SimulatedDomain {
     private final SimulatedNode[] nodes;
     private final boolean[] isolated;
     private final long[] clockOffsetsMs;
+    private long maxClockErrorMs;
     private final CommittedLog committedLog;
     private final ReplicationGroup group;
     private long maxMajorityTimeMs;
@@ -88,6 +89,12 @@ public final class SimulatedDomain {
         federation.trace("%s-n%d clockOffsetMs=%d", id, nodeIndex, offsetMs);
         maxMajorityTimeMs = getMaxMajorityTimeMs();
         clockOffsetsMs[nodeIndex] = offsetMs;
+        maxClockErrorMs = Math.max(maxClockErrorMs, Math.abs(offsetMs));
+    }
+
+    /** Returns the largest offset, in either direction, that the clock of any node has had. */
+    public long getMaxClockErrorMs() {
+        return maxClockErrorMs;
     }
 
     void heal() {

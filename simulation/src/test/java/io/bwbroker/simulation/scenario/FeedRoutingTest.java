@@ -99,25 +99,6 @@ class FeedRoutingTest {
     }
 
     @Test
-    void rerouteBesideAnOutageOfAnAccessLinkIsRefusedUntilThatHasEnded() {
-        FeedScenario feeds = new FeedScenario(2, true);
-        feeds.reserve("feed", createRequest().clearStartS().setPath(createPath("a", "az")));
-        Outage outage = Outage.newBuilder()
-                .setId("reboot")
-                .setLink(FederationSpec.getDestination("z"))
-                .setStartS(feeds.getNowS())
-                .setEndS(feeds.getNowS() + 20)
-                .build();
-        feeds.<Outage>call("z", (broker, callback) -> broker.putOutage("operator", outage, callback));
-
-        feeds.cutLink("a");
-        feeds.scenario.runForMs(25_000);
-
-        assertThat(feeds.listEvents(Event.Type.REFUSED)).hasSize(1);
-        assertThat(feeds.getHealth()).isEqualTo(Feed.Health.OK);
-    }
-
-    @Test
     void feedIsReroutedAfterTheRemovalOfTheLinkThatItAvoids() {
         Scenario scenario = startScenario(createSpec()
                 .addLink("main", "d0", "z", 10_000)

@@ -4,6 +4,7 @@ import static io.bwbroker.simulation.check.CheckedClient.CUSTOMER;
 import static io.bwbroker.simulation.scenario.FeedScenario.START_S;
 import static io.bwbroker.simulation.scenario.FeedScenario.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.feed.Reservations;
@@ -195,6 +196,90 @@ class NamedPartTest {
         feeds.reserve("third", createReplacement("second").setStartS(startS).setDurationS(3_600));
 
         assertThat(feeds.sumLedgersMicros()).isEqualTo(expectedMicros);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void releaseOfExtraTimeOutlastsTheReservationThatListsIt(boolean isTerminated) {
+        reserveTwoDelayedExtensions();
+        if (isTerminated) {
+            feeds.terminateReservation("z", "extra");
+        } else {
+            feeds.revise(FeedRevision.newBuilder().setMbps(2_000));
+            feeds.awaitReply(feeds.scenario.release(feeds.listLive(false).get(1).getRequestId()))
+                    .getValue();
+        }
+
+        feeds.awaitReply(feeds.scenario.release("extra")).getValue();
+
+        assertThat(feeds.listLive(false))
+                .extracting(part -> part.getStartS() - START_S, part -> part.getEndS() - START_S)
+                .endsWith(tuple(5_400L, 6_600L), tuple(8_400L, 10_200L));
+        feeds.revise(FeedRevision.newBuilder().setMbps(3_000));
+        feeds.awaitReply(feeds.scenario.release("extra")).getValue();
+        feeds.assertWhole();
+    }
+
+    @Test
+    void releaseOfExtraTimeBeyondTheListedOnesIsRejected() {
+        feeds.reserve("feed", createRequest());
+        for (int index = 0; index < 34; index++) {
+            feeds.extend("extra" + index, "feed");
+        }
+        feeds.revise(FeedRevision.newBuilder().setStartS(START_S + 2 * 86_400));
+        long endS = feeds.getFeed().getIntent().getEndS();
+
+        for (String requestId : List.of("extra33", "extra33", "extra2", "extra2")) {
+            feeds.awaitReply(feeds.scenario.release(requestId)).getValue();
+        }
+        for (String requestId : List.of("extra0", "extra1")) {
+            assertThat(RestoreTest.getFailureKind(feeds.awaitReply(feeds.scenario.release(requestId))))
+                    .isEqualTo(Reply.Kind.INVALID);
+        }
+        assertThat(feeds.getFeed().getIntent().getEndS()).isEqualTo(endS - 1_800);
+    }
+
+    @Test
+    void releaseOfExtraTimeBuysNothingAboveThePriceLimit() {
+        feeds.reserve("feed", createRequest().setMaxPriceMicros(20_000));
+        feeds.extend("extra", "feed");
+        feeds.extend("penalties", "feed");
+        feeds.revise(FeedRevision.newBuilder().setStartS(START_S + 3_000));
+        feeds.setRateFactor("z", 100);
+        List<Reservation> expected = feeds.listLive(false);
+
+        assertThat(RestoreTest.getFailureKind(feeds.awaitReply(feeds.scenario.release("extra"))))
+                .isEqualTo(Reply.Kind.INVALID);
+        assertThat(feeds.listLive(false)).isEqualTo(expected);
+
+        feeds.revise(FeedRevision.newBuilder().setMaxPriceMicros(200_000));
+        feeds.awaitReply(feeds.scenario.release("extra")).getValue();
+        assertThat(feeds.listLive(false).getLast().getStartS()).isEqualTo(START_S + 8_400);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"resized", "terminated", "terminatedBeforeExtension"})
+    void idOfExtendSStandsForTheExtraTimeAlone(String history) {
+        feeds.reserve("feed", createRequest());
+        feeds.revise(FeedRevision.newBuilder().setBackup(true));
+        if (history.equals("terminatedBeforeExtension")) {
+            feeds.revise(FeedRevision.newBuilder().setExtendS(600));
+        }
+        if (!history.equals("resized")) {
+            feeds.terminateReservation("z", "feed");
+        }
+        long endS = feeds.getFeed().getIntent().getEndS();
+        FeedRevision.Builder revision = FeedRevision.newBuilder().setExtendS(1_800);
+        feeds.awaitReply(feeds.startRevision(
+                        "extra", (history.equals("resized") ? revision.setMbps(500) : revision).build()))
+                .getValue();
+
+        feeds.awaitReply(feeds.scenario.release("feed:extra")).getValue();
+        feeds.awaitReply(feeds.scenario.release("feed:backup:extra")).getValue();
+
+        assertThat(feeds.getFeed().getIntent().getEndS()).isEqualTo(endS);
+        assertThat(feeds.getFeed().getIntent().getBackupsCount()).isOne();
+        feeds.assertWhole();
     }
 
     /** Returns the request ID of the extra time. */

@@ -10,6 +10,9 @@ public final class LinkCalendar {
     /** The ID of the window in which a recovery blocks the link. No operator's ID has a slash. */
     public static final String CONFLICT_WINDOW_ID = "/conflict";
 
+    /** The ID of the window of each outage. */
+    public static final String OUTAGE_WINDOW_ID = "/outage";
+
     private final Calendar committed = new Calendar();
     private final Calendar total = new Calendar();
     private long capacityMbps;

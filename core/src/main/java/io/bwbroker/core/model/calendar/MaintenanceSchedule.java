@@ -2,6 +2,7 @@ package io.bwbroker.core.model.calendar;
 
 import io.bwbroker.proto.MaintenanceWindow;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -16,6 +17,8 @@ final class MaintenanceSchedule {
     private final long[] timesS;
 
     private final long[] capacitiesMbps;
+    /** The steps whose capacity is that of an outage alone. */
+    private final BitSet outageSteps = new BitSet();
 
     MaintenanceSchedule(List<MaintenanceWindow> windows) {
         timesS = windows.stream()
@@ -26,7 +29,8 @@ final class MaintenanceSchedule {
         capacitiesMbps = new long[timesS.length];
         Queue<MaintenanceWindow> future = new PriorityQueue<>(Comparator.comparingLong(MaintenanceWindow::getStartS));
         Queue<MaintenanceWindow> started =
-                new PriorityQueue<>(Comparator.comparingLong(MaintenanceWindow::getCapacityMbps));
+                new PriorityQueue<>(Comparator.comparingLong(MaintenanceWindow::getCapacityMbps)
+                        .thenComparing(MaintenanceSchedule::isOutage));
         future.addAll(windows);
         for (int i = 0; i < timesS.length; i++) {
             while (!future.isEmpty() && future.element().getStartS() <= timesS[i]) {
@@ -37,7 +41,12 @@ final class MaintenanceSchedule {
             }
             capacitiesMbps[i] =
                     started.isEmpty() ? UNLIMITED : started.element().getCapacityMbps();
+            outageSteps.set(i, !started.isEmpty() && isOutage(started.element()));
         }
+    }
+
+    private static boolean isOutage(MaintenanceWindow window) {
+        return window.getId().equals(LinkCalendar.OUTAGE_WINDOW_ID);
     }
 
     /** Returns the steps on either side of {@code timeS}. */
@@ -47,7 +56,10 @@ final class MaintenanceSchedule {
         return Arrays.stream(timesS, Math.max(0, index - 1), Math.min(timesS.length, index + 2));
     }
 
-    /** Returns the least capacity that {@code load} leaves in a window. It visits only the steps in the interval. */
+    /**
+     * Returns the least capacity that {@code load} leaves in a window. An outage leaves 0 whatever the load is, so the load that a
+     * replacement shares still counts as free. It visits only the steps in the interval.
+     */
     long getRemainingMbps(Calendar load, long startS, long endS) {
         int position = Arrays.binarySearch(timesS, startS);
         long remainingMbps = UNLIMITED;
@@ -56,7 +68,7 @@ final class MaintenanceSchedule {
                 i++) {
             if (capacitiesMbps[i] != UNLIMITED) {
                 long peakMbps = load.getPeak(Math.max(startS, timesS[i]), Math.min(endS, timesS[i + 1]));
-                remainingMbps = Math.min(remainingMbps, capacitiesMbps[i] - peakMbps);
+                remainingMbps = Math.min(remainingMbps, outageSteps.get(i) ? 0 : capacitiesMbps[i] - peakMbps);
             }
         }
         return remainingMbps;

@@ -6,7 +6,9 @@ import io.bwbroker.proto.ExtraTimeList;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.Reservation;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class ExtraTimes {
     /** Bounds the list of one reservation, which its receipt repeats. */
     private static final int MAX_COUNT = 32;
+
+    /** The chain hash of the one entry that spans all extra time beyond {@link #MAX_COUNT} entries. */
+    private static final long OVERFLOW_HASH = 0;
 
     private ExtraTimes() {}
 
@@ -66,10 +71,66 @@ public final class ExtraTimes {
     /** Lists in {@code member} the extra time of another chain's {@code ending}, as far as that stays in {@code intent}. */
     static void adoptExtraTimes(Reservation.Builder member, Reservation ending, FeedIntent intent) {
         for (ExtraTime entry : clipEntries(ending, intent.getEndS() - intent.getShiftS())) {
-            if (member.getExtraTimes().getEntriesCount() < MAX_COUNT) {
-                member.getExtraTimesBuilder().addEntries(entry.toBuilder().setChainHash(getChainHash(ending, entry)));
+            addForeignEntry(member.getExtraTimesBuilder(), ending, entry);
+        }
+    }
+
+    /** Returns the booked reservations that take over an entry of {@code released}, because they carry some of its time after {@code nowS}. */
+    static Collection<Reservation> transferExtraTimes(FeedState feed, Reservation released, long nowS) {
+        List<Reservation> leg = feed.listBooked(released.getLegId());
+        long shiftS = feed.getIntent().getShiftS();
+        long minStartS = Math.max(feed.getIntent().getStartS(), findSupersededEndS(leg, released));
+        Map<String, Reservation> adoptersById = new LinkedHashMap<>();
+        for (ExtraTime entry : listEntries(clipStarts(released, minStartS - shiftS))) {
+            long endS = NamedPart.findEndS(feed, released, entry);
+            leg.stream()
+                    .filter(other -> Math.max(Math.max(nowS, other.getStartS()), entry.getStartS() + shiftS)
+                            < Math.min(other.getEndS(), endS + shiftS))
+                    // A list would change the meaning of the ID of a change that format version 3 has made.
+                    .filter(other -> other.hasExtraTimes()
+                            || (!isKnown(other) && other.getOriginalRequestId().isEmpty()))
+                    .findFirst()
+                    .ifPresent(other -> {
+                        Reservation.Builder adopter =
+                                adoptersById.getOrDefault(other.getRequestId(), other).toBuilder();
+                        addForeignEntry(
+                                adopter.getExtraTimesBuilder(),
+                                released,
+                                entry.toBuilder().setEndS(endS).build());
+                        adoptersById.put(other.getRequestId(), adopter.build());
+                    });
+        }
+        return adoptersById.values();
+    }
+
+    /** Returns until when the customer's replacement of an earlier part of {@code leg} has covered the extra time of {@code holder}, or 0. */
+    static long findSupersededEndS(List<Reservation> leg, Reservation holder) {
+        return leg.stream()
+                .filter(earlier -> earlier.getStartS() < holder.getStartS() && Reservations.overlap(earlier, holder))
+                .mapToLong(Reservation::getEndS)
+                .reduce(0, Math::max);
+    }
+
+    /** Returns whether the extra time of {@code named} may be a part of the overflow entry of {@code holder}. */
+    static boolean mayBeInOverflow(Reservation holder, Reservation named) {
+        ExtraTime own = findEntry(named, named);
+        return own != null
+                && listEntries(holder).stream()
+                        .anyMatch(entry -> getChainHash(holder, entry) == OVERFLOW_HASH
+                                && entry.getStartS() < own.getEndS()
+                                && own.getStartS() < entry.getEndS());
+    }
+
+    private static void addForeignEntry(ExtraTimeList.Builder list, Reservation holder, ExtraTime entry) {
+        long chainHash = list.getEntriesCount() < MAX_COUNT ? getChainHash(holder, entry) : OVERFLOW_HASH;
+        for (ExtraTime.Builder listed : list.getEntriesBuilderList()) {
+            if (chainHash == OVERFLOW_HASH && listed.hasChainHash() && listed.getChainHash() == OVERFLOW_HASH) {
+                listed.setStartS(Math.min(listed.getStartS(), entry.getStartS()))
+                        .setEndS(Math.max(listed.getEndS(), entry.getEndS()));
+                return;
             }
         }
+        list.addEntries(entry.toBuilder().setChainHash(chainHash));
     }
 
     /** Returns {@code booked}, which is by leg and start, without the extra time that the customer's replacement of an earlier part has covered or left behind. */

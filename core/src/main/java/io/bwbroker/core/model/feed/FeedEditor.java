@@ -114,6 +114,9 @@ public final class FeedEditor {
         ReservationRequest request = member.getRequest();
         putReservation(member);
         feed.setReleased(false);
+        if (Reservations.isPrimary(member)) {
+            feed.clearPrimaryConstraints();
+        }
         if (request.getReroute()) {
             return this;
         }
@@ -156,6 +159,9 @@ public final class FeedEditor {
         if (Reservations.isSettled(released) || !released.getReplacedBy().isEmpty()) {
             return this;
         }
+        if (Reservations.isPrimary(released) && !state.listBooked().isEmpty() && state.findLast("") == null) {
+            keepConstraints(released);
+        }
         if (state.listBooked().isEmpty()) {
             feed.setReleased(true);
         } else if (!Reservations.isTerminated(released)) {
@@ -171,6 +177,13 @@ public final class FeedEditor {
             }
         }
         return this;
+    }
+
+    /** Keeps the extra time that {@code released} lists, as far as other reservations carry it. No other change of the feed may be open. */
+    public void transferExtraTimes(Reservation released, long nowS) {
+        if (!ExtraTimes.listEntries(released).isEmpty()) {
+            ExtraTimes.transferExtraTimes(getState(), released, nowS).forEach(this::putReservation);
+        }
     }
 
     /**
@@ -262,6 +275,17 @@ public final class FeedEditor {
             }
         }
         return new FeedState(result.build(), kept);
+    }
+
+    private void keepConstraints(Reservation lastPrimary) {
+        ReservationRequest terms = Requests.getEffective(lastPrimary);
+        feed.clearPrimaryConstraints();
+        if (Reservations.isOnFixedPath(lastPrimary)) {
+            feed.getPrimaryConstraintsBuilder().setPath(terms.getPath());
+        }
+        if (terms.hasDiverseFromPath()) {
+            feed.getPrimaryConstraintsBuilder().setDiverseFromPath(terms.getDiverseFromPath());
+        }
     }
 
     /** A recovery has returned a later change before {@code revised}. A change of another leg leaves what the revision has set for this one. */

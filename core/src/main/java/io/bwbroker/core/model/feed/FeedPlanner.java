@@ -70,7 +70,7 @@ public final class FeedPlanner {
         List<Reservation> booked = ExtraTimes.clipSupersededTime(state.listBooked(), state.getIntent());
         ListMultimap<String, Reservation> bookedByLegId = Multimaps.index(booked, Reservation::getLegId);
         for (String legId : legIds) {
-            for (Part part : divideLeg(intent, bookedByLegId.get(legId), revision)) {
+            for (Part part : divideLeg(intent, legId, bookedByLegId.get(legId), revision)) {
                 if (part.old != null) {
                     usedIds.add(part.old.getRequestId());
                 }
@@ -135,11 +135,9 @@ public final class FeedPlanner {
         }
         Reservation present = released.present();
         List<Reservation> untouched = new ArrayList<>();
-        // The customer's replacement of an earlier part may have covered some of the extra time.
-        long startS = state.listBooked(present.getLegId()).stream()
-                .filter(earlier -> earlier.getStartS() < present.getStartS() && Reservations.overlap(earlier, present))
-                .mapToLong(Reservation::getEndS)
-                .reduce(Math.max(nowS, released.startS()), Math::max);
+        long startS = Math.max(
+                Math.max(nowS, released.startS()),
+                ExtraTimes.findSupersededEndS(state.listBooked(present.getLegId()), present));
         Range<Long> releasedTime = Range.closedOpen(startS, Math.max(startS, released.endS()));
         List<Part> parts = new ArrayList<>();
         List<Reservation> releases = new ArrayList<>();
@@ -237,12 +235,34 @@ public final class FeedPlanner {
                             .setOriginalRequestId(Reservations.getOriginalId(other))
                             .setBranch(other.getBranch() + '1'));
         }
-        remainder.getEffectiveRequestBuilder().clearMaxPriceMicros();
+        ReservationRequest.Builder terms = remainder.getEffectiveRequestBuilder();
+        applyFeedPriceLimit(terms, old.getLegId(), old);
+        if (terms.hasMaxPriceMicros() && terms.getMaxPriceMicros() < old.getTotalMicros()) {
+            // The customer has already agreed to the total of the reservation that this one shortens.
+            terms.setMaxPriceMicros(old.getTotalMicros()).setImplicitPriceLimit(true);
+        }
         return remainder.build();
     }
 
+    /** {@code terms} has the limit that it inherits from {@code template}. Only a backup keeps a lower one than the feed's. */
+    private void applyFeedPriceLimit(ReservationRequest.Builder terms, String legId, @Nullable Reservation template) {
+        if (template != null
+                && (template.getRequest().hasExtendedRequestId()
+                        || (legId.isEmpty() && ExtraTimes.findEntry(template, template) != null))) {
+            // The limit of one extension is not the feed's.
+            terms.clearMaxPriceMicros();
+        }
+        Feed feed = state.feed();
+        if (feed.hasMaxPriceMicros()
+                && (legId.isEmpty()
+                        || !terms.hasMaxPriceMicros()
+                        || terms.getMaxPriceMicros() > feed.getMaxPriceMicros())) {
+            terms.setMaxPriceMicros(feed.getMaxPriceMicros());
+        }
+    }
+
     /** Clips the leg's reservations to the remaining interval, and then closes the gaps between them. */
-    private List<Part> divideLeg(FeedIntent intent, List<Reservation> leg, FeedRevision revision) {
+    private List<Part> divideLeg(FeedIntent intent, String legId, List<Reservation> leg, FeedRevision revision) {
         List<Part> parts = new ArrayList<>();
         List<Reservation> unused = new ArrayList<>();
         long coveredUntilS = getPlanStartS(intent);
@@ -256,12 +276,16 @@ public final class FeedPlanner {
                 unused.add(reservation);
             }
         }
+        // The time of extend_s gets a reservation of its own, whose ID can release it alone.
+        long extraStartS = Math.max(coveredUntilS, intent.getEndS() - revision.getExtendS());
+        boolean separatesExtraTime = extraStartS < intent.getEndS() && !isNewBackup(legId);
+        long lastEndS = separatesExtraTime ? extraStartS : intent.getEndS();
         // From the last gap to the first, so that an insertion moves no index that is still to come.
         for (int index = parts.size(); index >= 0; index--) {
             Part before = index == 0 ? null : parts.get(index - 1);
             Part after = index == parts.size() ? null : parts.get(index);
             long startS = before == null ? getPlanStartS(intent) : before.endS;
-            long endS = after == null ? intent.getEndS() : after.startS;
+            long endS = after == null ? lastEndS : after.startS;
             if (startS >= endS || endS <= nowS) {
                 continue;
             }
@@ -273,7 +297,14 @@ public final class FeedPlanner {
                 parts.add(index, new Part(unused.isEmpty() ? null : unused.removeFirst(), startS, endS));
             }
         }
+        if (separatesExtraTime) {
+            parts.add(new Part(null, extraStartS, intent.getEndS()));
+        }
         return parts;
+    }
+
+    private boolean isNewBackup(String legId) {
+        return !legId.isEmpty() && !state.getIntent().containsBackups(legId);
     }
 
     /** Returns the time from which {@code intent} needs reservations. Extra time follows a feed that has ended without a gap. */
@@ -305,7 +336,6 @@ public final class FeedPlanner {
     }
 
     private Reservation createMember(Part part, FeedIntent intent, String legId, FeedRevision revision) {
-        boolean newBackup = !legId.isEmpty() && !state.getIntent().containsBackups(legId);
         Reservation.Builder member = createReservation(part, legId, FeedState.getLeg(intent, legId), intent);
         if (part.old == null && part.startS >= intent.getEndS() - revision.getExtendS()) {
             ExtraTimes.markExtraTime(member, intent);
@@ -314,12 +344,10 @@ public final class FeedPlanner {
         } else if (intent.getStartS() != state.getIntent().getStartS() && part.startS == getPlanStartS(intent)) {
             member.setStartMoveCount(member.getStartMoveCount() + 1);
         }
-        if (state.feed().hasMaxPriceMicros() && !member.getEffectiveRequest().hasMaxPriceMicros()) {
-            member.getEffectiveRequestBuilder().setMaxPriceMicros(state.feed().getMaxPriceMicros());
-        }
+        applyFeedPriceLimit(member.getEffectiveRequestBuilder(), legId, findTemplate(part, legId));
         return member.setEffectiveRequest(Revisions.applyTerms(revision, member.getEffectiveRequest(), legId))
                 .setIntent(ReducedIntents.reduceIntent(intent, legId))
-                .setMayShareLinks(degraded.get() && !newBackup)
+                .setMayShareLinks(degraded.get() && !isNewBackup(legId))
                 .build();
     }
 
@@ -349,24 +377,28 @@ public final class FeedPlanner {
             ExtraTimes.inheritExtraTimes(reservation, part.old, intent, nowS);
         }
         reservation.setRequest(request);
-        Reservation template = part.old != null ? part.old : state.findLast(legId);
+        Reservation template = findTemplate(part, legId);
         if (template == null) {
             request.putAllLabels(FeedLabels.getLabels(feed));
+            if (legId.isEmpty()) {
+                request.mergeFrom(feed.getPrimaryConstraints());
+            }
         } else {
             boolean keepsPath = !Reservations.isDisrupted(template) && Reservations.isOnFixedPath(template);
             request =
                     Requests.inheritConstraints(request.build(), Requests.getEffective(template), keepsPath)
                             .toBuilder();
-            if (part.old == null && template.getRequest().hasExtendedRequestId()) {
-                // The limit of one extension is not the feed's.
-                request.clearMaxPriceMicros();
-            }
             reservation.addAllPath(template.getPathList());
         }
         if (!legId.isEmpty() && !request.hasDiverseFrom()) {
             request.setDiverseFrom(feed.getFeedId());
         }
         return reservation.setEffectiveRequest(request);
+    }
+
+    /** Returns the reservation whose terms and path {@code part} inherits. */
+    private @Nullable Reservation findTemplate(Part part, String legId) {
+        return part.old != null ? part.old : state.findLast(legId);
     }
 
     /** Returns whether an outage already costs the feed a path, so that being on air comes before diversity. */

@@ -73,11 +73,19 @@ public record NamedPart(Reservation named, Reservation present, long startS, lon
                         : listPresentVersions(feed, named).size() <= 1);
     }
 
+    /** Returns whether {@code named} is extra time that {@code feed} may still have, but no longer tells from other extra time. */
+    public boolean isUntracked(FeedState feed) {
+        return isExtraTime()
+                && !Reservations.isUnreleased(present)
+                && feed.listBooked(named.getLegId()).stream()
+                        .anyMatch(holder -> ExtraTimes.mayBeInOverflow(holder, named));
+    }
+
     boolean isExtraTime() {
         return isExtraTime(named);
     }
 
-    static boolean isExtraTime(Reservation named) {
+    public static boolean isExtraTime(Reservation named) {
         return !named.getExtraTimes().getMerged() && ExtraTimes.findEntry(named, named) != null;
     }
 
@@ -92,7 +100,7 @@ public record NamedPart(Reservation named, Reservation present, long startS, lon
     }
 
     /** The feed may have been shortened and extended again, so {@code entry} ends where later extra time starts. */
-    private static long findEndS(FeedState feed, Reservation holder, ExtraTime entry) {
+    static long findEndS(FeedState feed, Reservation holder, ExtraTime entry) {
         return feed.listBooked(holder.getLegId()).stream()
                 .filter(other -> other.getArrivalMs() > holder.getArrivalMs() || other.getStartS() >= holder.getEndS())
                 .flatMap(other -> ExtraTimes.listEntries(other).stream())

@@ -1,0 +1,124 @@
+package io.bwbroker.simulation.scenario;
+
+import static io.bwbroker.simulation.scenario.FeedScenario.START_S;
+import static io.bwbroker.simulation.scenario.FeedScenario.createRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.Event;
+import io.bwbroker.proto.Feed;
+import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.Outage;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Signal;
+import io.bwbroker.simulation.federation.FederationSpec;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Replacements that keep a link during its outage. */
+class OutageReplacementTest {
+    private final FeedScenario feeds = new FeedScenario(2, true);
+
+    @ParameterizedTest
+    @CsvSource({"d0, false", "z, false", "d0, true", "z, true"})
+    void shortenedFeedKeepsTheOutageOfItsAccessLink(String ownerId, boolean hasBackup) {
+        feeds.reserve("feed", createRequest());
+        if (hasBackup) {
+            feeds.revise(FeedRevision.newBuilder().setBackup(true));
+        }
+        String linkId = startAccessOutage(ownerId, START_S + 60);
+
+        feeds.revise(FeedRevision.newBuilder().setDurationS(1_800));
+
+        assertImpairedBy(linkId);
+        feeds.repairLink(ownerId);
+        assertThat(feeds.getHealth()).isEqualTo(Feed.Health.OK);
+        // The withdrawal reaches one leg at a time.
+        assertThat(feeds.listEvents(Event.Type.RESTORED)).hasSize(hasBackup ? 2 : 1);
+    }
+
+    @Test
+    void rerouteKeepsAnAccessLinkDuringItsOutage() {
+        String failedLinkId = feeds.reserve("feed", createRequest()).getPath(0);
+        String linkId = startAccessOutage("z", START_S + 60);
+
+        feeds.cutLink(failedLinkId);
+        feeds.scenario.runUntilSettled();
+
+        assertThat(feeds.listLive(false).getFirst().getPathList()).doesNotContain(failedLinkId);
+        assertImpairedBy(linkId);
+    }
+
+    @Test
+    void releaseOfDelayedExtraTimeKeepsImpairedTime() {
+        feeds.reserve("feed", createRequest());
+        feeds.extend("extra", "feed");
+        feeds.revise(FeedRevision.newBuilder().setStartS(START_S + 600));
+        String linkId = startAccessOutage("d0", START_S + 3_600);
+
+        feeds.awaitReply(feeds.scenario.release("extra")).getValue();
+
+        assertThat(feeds.getFeed().getIntent().getEndS()).isEqualTo(START_S + 600 + 3_600);
+        feeds.assertWhole();
+        assertImpairedBy(linkId);
+    }
+
+    @Test
+    void noticeThatMissesTheConfirmationIsRepeatedByANewLeader() {
+        feeds.reserve("feed", createRequest());
+        startAccessOutage("z", START_S + 60);
+        feeds.scenario.dropTypes(Signal.Type.DISRUPTED);
+        feeds.reserve("short", createReplacement().setDurationS(1_800));
+        assertThat(feeds.getHealth()).isEqualTo(Feed.Health.OK);
+
+        feeds.scenario.crashLeader("z");
+        feeds.scenario.dropTypes();
+        feeds.scenario.runForMs(5_000);
+
+        assertThat(feeds.getHealth()).isEqualTo(Feed.Health.IMPAIRED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1001, 3600, 60", "1000, 3700, 3570"})
+    void replacementThatAddsLoadDuringAnOutageIsRefused(long mbps, long durationS, long outageOffsetS) {
+        feeds.reserve("feed", createRequest());
+        startAccessOutage("z", START_S + outageOffsetS);
+
+        Reservation result = feeds.scenario
+                .reserve("larger", createReplacement().setMbps(mbps).setDurationS(durationS))
+                .getValue();
+
+        assertThat(result.getRefusal().getReason()).isEqualTo(Refusal.Reason.CAPACITY);
+    }
+
+    private static ReservationRequest.Builder createReplacement() {
+        return ReservationRequest.newBuilder().setReplaces("feed");
+    }
+
+    /** Returns the feed's access link in {@code ownerId}, which is out for 60 s from {@code startS}. */
+    private String startAccessOutage(String ownerId, long startS) {
+        Outage outage = Outage.newBuilder()
+                .setId("cut")
+                .setLink(ownerId.equals("z") ? FederationSpec.getDestination("z") : FederationSpec.getSource("d0"))
+                .setStartS(startS)
+                .setEndS(startS + 60)
+                .build();
+        feeds.<Outage>call(ownerId, (broker, callback) -> broker.putOutage("operator", outage, callback));
+        return outage.getLink();
+    }
+
+    /** Also requires that no event has reported the feed as restored in between. */
+    private void assertImpairedBy(String linkId) {
+        Reservation last = feeds.listLive(false).getLast();
+        assertThat(last.getDisruptionsList()).extracting(Disruption::getLink).containsExactly(linkId);
+        assertThat(feeds.getHealth()).isEqualTo(Feed.Health.IMPAIRED);
+        assertThat(feeds.listEvents(Event.Type.IMPAIRED))
+                .filteredOn(event -> event.getRequestId().equals(last.getRequestId()))
+                .extracting(Event::getLink)
+                .containsExactly(linkId);
+        assertThat(feeds.listEvents(Event.Type.RESTORED)).isEmpty();
+    }
+}
