@@ -108,7 +108,7 @@ class DisruptionTest(DisruptionTestCase):
             lambda: "refused" in [event["type"] for event in read_events(self.origin, "jelvane", self.after_seq)],
         )
         self.assertEqual(self.read_document(feed)["state"], "impaired")
-        self.assert_call(409, "PUT", create_request_id(), {"replaces": feed["request_id"], "mbps": 500})
+        self.assert_call(409, "PUT", create_request_id(), {"replaces": feed["request_id"], "mbps": feed["mbps"] + 1})
         body = {"replaces": feed["request_id"], "path": COSTLY_PATH}
         self.assert_call(201, "PUT", create_request_id(), body)
 

@@ -15,4 +15,4 @@
 **Test.** `WriteOffTest.stalledBackupBlocksNoReroute` and `StalledChangeTest`.
 
 **Changed checks.** `FeedChecker` forbade any two open changes of a feed, which is the lock that this fix lifts. It now allows a reroute beside a commit that replaces another
-reservation. `DomainModel` requires that pair to be diverse, unless the reroute may share links. Neither checks the 8 s.
+reservation. `DomainModel` requires that pair to be diverse, unless the reroute may share links. `FeedChecker` also checks the 8 s, less the clock errors of the run.

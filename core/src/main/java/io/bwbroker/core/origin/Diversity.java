@@ -73,10 +73,11 @@ final class Diversity {
             candidates.add(Map.entry(Reservations.getRoute(named), List.of(named)));
         }
         if (member.getRequest().getReroute()) {
-            // It does not wait for a stalled commit, whose route is decided.
+            // It does not wait for a stalled change, whose route is decided or held.
             feeds.listOpenRequests(member.getCustomer(), member.getFeedId()).stream()
-                    .filter(Reservations::isCommitting)
-                    .forEach(stalled -> candidates.add(Map.entry(Reservations.getRoute(stalled), List.of(stalled))));
+                    .filter(stalled -> !stalled.getRequestId().equals(member.getRequestId()))
+                    .forEach(stalled -> feeds.listOpenRoutes(stalled)
+                            .forEach(route -> candidates.add(Map.entry(route, List.of(stalled)))));
         }
         // A customer's own replacement on a fixed path goes ahead, and leaves the backups behind.
         boolean avoidsBackups =

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
@@ -18,6 +19,7 @@ import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.OutageList;
+import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
@@ -166,6 +168,21 @@ final class Feeds {
     List<Reservation> listOpenRequests(String customer, String feedId) {
         return state.listUndecidedChanges(StoreKeys.createFeedKey(customer, feedId)).stream()
                 .map(key -> Objects.requireNonNull(log.findReservation(key)))
+                .toList();
+    }
+
+    /** Returns the decided route of the request {@code open}, or else those for which the origin has a hold. */
+    List<Route> listOpenRoutes(Reservation open) {
+        if (Reservations.isCommitting(open)) {
+            return List.of(Reservations.getRoute(open));
+        }
+        return state.getHolds().getLoggedHolds().stream()
+                .filter(hold -> hold.getUpstreamDomain().isEmpty())
+                .map(hold ->
+                        new LocalAttempt(hold.getAttempt(), hold.getExtension().getContext()).attempt())
+                .filter(attempt -> attempt.getCustomer().equals(open.getCustomer())
+                        && attempt.getRequestId().equals(open.getRequestId()))
+                .map(attempt -> new Route(attempt.getDomainsList(), attempt.getLinksList()))
                 .toList();
     }
 

@@ -364,7 +364,7 @@ final class Rerouter {
                         && feed.feed().getPendingReleasesCount() > 0)) {
             return null;
         }
-        return listOpenChanges(feed).stream().allMatch(this::isStalledCommit) ? feed : null;
+        return listOpenChanges(feed).stream().allMatch(this::isStalledChange) ? feed : null;
     }
 
     /** A refusal unlocks the feed at once, but enters its {@code refused_reroutes} only when it is durable. */
@@ -387,11 +387,16 @@ final class Rerouter {
                 .toList();
     }
 
-    /** A commit has no deadline, so after this long it locks only the reservations that it ends. */
-    private boolean isStalledCommit(Reservation change) {
+    /**
+     * A commit has no deadline, and neither has an inherited attempt, so after this long it locks only the reservations that it ends. An
+     * undecided reroute may yet search another route, and would not wait for this one.
+     */
+    private boolean isStalledChange(Reservation change) {
         Transaction.Member member = coordinator.findMember(Reservations.createKey(change));
-        return Reservations.isCommitting(change)
-                && member != null
+        return member != null
+                && (Reservations.isCommitting(change)
+                        || (member.getTransaction().awaitsInheritedVote()
+                                && !change.getRequest().getReroute()))
                 && scheduler.getMonotonicMs() - member.getTransaction().getStartMs() >= 2 * Limits.DEADLINE_MS;
     }
 

@@ -199,6 +199,10 @@ final class Transaction {
         return !isDecided() && members.getFirst().signal == null;
     }
 
+    boolean awaitsInheritedVote() {
+        return !isDecided() && !canBeRefused();
+    }
+
     boolean isDecided() {
         return members.getFirst().reservation.getPhase() != Phase.UNDECIDED;
     }
@@ -234,7 +238,7 @@ final class Transaction {
 
     /** As {@link #negotiate}, for requests that an earlier leader has accepted. They get a new deadline. */
     void renegotiate() {
-        if (coordinator.getResumer().deferNegotiation(this)) {
+        if (coordinator.getResumer().deferNegotiation(this) || awaitReroute()) {
             return;
         }
         long timeMs = coordinator.getEnvironment().getDomainTimeMs();
@@ -246,6 +250,27 @@ final class Transaction {
             log.append(LogRecord.newBuilder().setReservation(first.reservation));
         }
         negotiate(coordinator.getFlowControl().admitRecordedSetups(first.reservation, members.size()));
+    }
+
+    /** Returns true if a reroute has overtaken this stalled change, and negotiates after that, so that the two routes are diverse. */
+    private boolean awaitReroute() {
+        Reservation change = members.getFirst().reservation;
+        if (change.getFeedId().isEmpty() || change.getRequest().getReroute()) {
+            return false;
+        }
+        for (Reservation other : coordinator.getFeeds().listOpenRequests(change.getCustomer(), change.getFeedId())) {
+            Member reroute =
+                    other.getRequest().getReroute() ? coordinator.findMember(Reservations.createKey(other)) : null;
+            if (reroute != null) {
+                reroute.addContinuation(() -> {
+                    if (canBeRefused()) {
+                        renegotiate();
+                    }
+                });
+                return true;
+            }
+        }
+        return false;
     }
 
     /**

@@ -46,7 +46,7 @@ import java.util.stream.Stream;
 public final class DomainModel {
     final FeedChecker feeds = new FeedChecker(this);
 
-    /** Each a reroute and a stalled commit that it did not wait for. They share links only if the reroute may. */
+    /** Each a reroute and a stalled change that it did not wait for. They share links only if the reroute may. */
     private final Set<Set<String>> concurrentRequestIds = new HashSet<>();
 
     private final String id;
@@ -280,7 +280,7 @@ public final class DomainModel {
         feeds.checkReservation(previous, reservation);
         if (previous == null && reservation.getRequest().getReroute()) {
             reservations.values().stream()
-                    .filter(Reservations::isCommitting)
+                    .filter(Outcomes::isPending)
                     .forEach(stalled -> concurrentRequestIds.add(
                             ImmutableSet.of(stalled.getRequestId(), reservation.getRequestId())));
         }

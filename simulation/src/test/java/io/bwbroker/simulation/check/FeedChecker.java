@@ -92,7 +92,7 @@ final class FeedChecker {
                         !Outcomes.isPending(other)
                                 || other.equals(reservation)
                                 || (reservation.getRequest().getReroute()
-                                        && isStalledCommit(other, reservation.getArrivalMs())
+                                        && isStalledChange(other, reservation.getArrivalMs())
                                         && !other.getRequest()
                                                 .getReplaces()
                                                 .equals(reservation.getRequest().getReplaces()))
@@ -114,9 +114,16 @@ final class FeedChecker {
         }
     }
 
-    /** Each of the two times may come from a wrong clock. */
-    private boolean isStalledCommit(Reservation change, long timeMs) {
-        return change.getPhase() == Reservation.Phase.COMMITTING
+    /** An undecided change stalls only as a single request with a hold. Each of the two times may come from a wrong clock. */
+    private boolean isStalledChange(Reservation change, long timeMs) {
+        String reservationId = CheckedClient.getReservationId(origin.getId(), change.getRequestId());
+        return (change.getPhase() == Reservation.Phase.COMMITTING
+                        || (change.getGroupId().isEmpty()
+                                && !change.getRequest().getReroute()
+                                && origin.listHolds().stream()
+                                        .anyMatch(hold -> hold.getAllocation()
+                                                .getReservationId()
+                                                .equals(reservationId))))
                 && timeMs - change.getArrivalMs() + 2 * maxClockErrorMs >= 2 * Limits.DEADLINE_MS;
     }
 

@@ -59,6 +59,21 @@ class RevisionTermsTest {
         assertThat(terms.getDiverseFromPath()).isEqualTo(avoidedPath);
     }
 
+    @Test
+    void outageThatHasEndedLeavesTheFixedPath() {
+        Path path = Path.newBuilder().addAllLinks(List.of("a", "az")).build();
+        long startS = feeds.getNowS() - 600;
+        feeds.reserve("feed", createRequest().setStartS(startS).setPath(path));
+        feeds.startOutage("a", startS, startS + 60);
+        feeds.scenario.runUntilSettled();
+        assertThat(feeds.listLive(false).getFirst().getDisruptionsList()).hasSize(1);
+
+        feeds.revise(FeedRevision.newBuilder().setMbps(500));
+
+        assertThat(Requests.getEffective(feeds.listLive(false).getFirst()).getPath())
+                .isEqualTo(path);
+    }
+
     private void reserveExtension(long limitMicros) {
         feeds.reserve(
                 "extra",

@@ -36,6 +36,30 @@ class StalledChangeTest {
     }
 
     @Test
+    void rerouteAvoidsTheRouteOfAnInheritedBackupWithoutAVote() {
+        WriteOffScenario scenario =
+                new WriteOffScenario(WriteOffScenario.createSpec().addLink("direct", "d3", "d0", 10_000));
+        ReservationRequest.Builder request = scenario.createRequest(0).clearPath();
+        Reservation feed = scenario.reserve("feed", request.clone().setReroutePercent(500));
+        scenario.base.dropSignals("t", "d0", Signal.Type.HELD);
+        scenario.startRequest("backup", request.setDiverseFrom("feed").setPath(BYPASS_PATH));
+        scenario.base.stop("d0");
+        scenario.base.start("d0");
+        scenario.base.runForMs(3_000);
+
+        scenario.declareOutage("d3", "cut", "direct", feed.getStartS(), feed.getEndS());
+        scenario.base.runForMs(11_000);
+
+        assertThat(scenario.getReservation("backup").getPhase()).isEqualTo(Phase.UNDECIDED);
+        String rerouteId = scenario.getReservation("feed").getReplacedBy();
+        assertThat(rerouteId).isNotEmpty();
+        assertThat(scenario.getReservation(rerouteId).getPathList()).containsExactly("l0", "l1", "l2");
+        scenario.base.deliverAllSignals();
+        scenario.base.runForMs(5_000);
+        assertThat(scenario.getReservation("backup").getPhase()).isEqualTo(Phase.CONFIRMED);
+    }
+
+    @Test
     void recoveredBackupBehindADeadCarrierBlocksNoReroute() {
         WriteOffScenario scenario =
                 new WriteOffScenario(WriteOffScenario.createSpec().addLink("in2", "t", "d0", 10_000));

@@ -384,7 +384,10 @@ public final class FeedPlanner {
                 request.mergeFrom(feed.getPrimaryConstraints());
             }
         } else {
-            boolean keepsPath = !Reservations.isDisrupted(template) && Reservations.isOnFixedPath(template);
+            boolean keepsPath = Reservations.isOnFixedPath(template)
+                    && template.getDisruptionsList().stream()
+                            .noneMatch(outage -> template.getPathList().contains(outage.getLink())
+                                    && Disruptions.overlaps(outage, Math.max(nowS, part.startS), part.endS));
             request =
                     Requests.inheritConstraints(request.build(), Requests.getEffective(template), keepsPath)
                             .toBuilder();
