@@ -409,10 +409,7 @@ public final class CustomerHandler {
     /** Returns the reservation with {@code key}, or the last replacement that the origin has made of it, unless that is released. */
     private Reservation getPresentVersion(ByteString key) {
         Reservation reservation = getExisting(key);
-        // Extra time can outlast the termination of its own reservation.
-        return reservation.getReplacedBy().isEmpty()
-                        && !reservation.hasGroupRelease()
-                        && !(Reservations.isTerminated(reservation) && NamedPart.isExtraTime(reservation))
+        return reservation.getReplacedBy().isEmpty() && !reservation.hasGroupRelease()
                 ? reservation
                 : NamedPart.resolve(coordinator.getFeeds().getFeed(reservation), reservation)
                         .present();

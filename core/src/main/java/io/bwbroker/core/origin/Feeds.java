@@ -380,14 +380,6 @@ final class Feeds {
                         /* confirming= */ false);
         if (!Reservations.isUnreleased(member)) {
             editor.addRelease(member);
-            // A replacement or a revision has passed the list on, and a recovery returns records in any order.
-            if (receipt == null
-                    && member.getReplacedBy().isEmpty()
-                    && !member.hasGroupRelease()
-                    && listOpenRequests(member.getCustomer(), Reservations.getFeedId(member))
-                            .isEmpty()) {
-                editor.transferExtraTimes(member, getNowS());
-            }
         }
         Reservation deposited = receipt == null ? null : findDeposited(member);
         boolean isDeposited =

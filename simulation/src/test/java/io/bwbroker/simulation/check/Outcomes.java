@@ -2,7 +2,6 @@ package io.bwbroker.simulation.check;
 
 import static com.google.common.base.Verify.verify;
 
-import io.bwbroker.proto.ExtraTimeList;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 
@@ -47,12 +46,6 @@ public final class Outcomes {
                 .clearReleasePending()
                 .clearEffectiveRequest()
                 .clearBackups();
-        // A reservation can take over the extra time of a released one, but its own stays as it is.
-        outcome.setExtraTimes(ExtraTimeList.newBuilder()
-                .setMerged(reservation.getExtraTimes().getMerged())
-                .addAllEntries(reservation.getExtraTimes().getEntriesList().stream()
-                        .filter(entry -> !entry.hasChainHash())
-                        .toList()));
         outcome.getHopsBuilderList().forEach(hop -> hop.clearCreditMicros().clearReleasedAtS());
         return outcome.build();
     }

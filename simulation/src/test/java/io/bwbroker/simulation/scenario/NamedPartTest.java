@@ -4,7 +4,6 @@ import static io.bwbroker.simulation.check.CheckedClient.CUSTOMER;
 import static io.bwbroker.simulation.scenario.FeedScenario.START_S;
 import static io.bwbroker.simulation.scenario.FeedScenario.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.tuple;
 
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.feed.Reservations;
@@ -196,28 +195,6 @@ class NamedPartTest {
         feeds.reserve("third", createReplacement("second").setStartS(startS).setDurationS(3_600));
 
         assertThat(feeds.sumLedgersMicros()).isEqualTo(expectedMicros);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"true", "false"})
-    void releaseOfExtraTimeOutlastsTheReservationThatListsIt(boolean isTerminated) {
-        reserveTwoDelayedExtensions();
-        if (isTerminated) {
-            feeds.terminateReservation("z", "extra");
-        } else {
-            feeds.revise(FeedRevision.newBuilder().setMbps(2_000));
-            feeds.awaitReply(feeds.scenario.release(feeds.listLive(false).get(1).getRequestId()))
-                    .getValue();
-        }
-
-        feeds.awaitReply(feeds.scenario.release("extra")).getValue();
-
-        assertThat(feeds.listLive(false))
-                .extracting(part -> part.getStartS() - START_S, part -> part.getEndS() - START_S)
-                .endsWith(tuple(5_400L, 6_600L), tuple(8_400L, 10_200L));
-        feeds.revise(FeedRevision.newBuilder().setMbps(3_000));
-        feeds.awaitReply(feeds.scenario.release("extra")).getValue();
-        feeds.assertWhole();
     }
 
     @Test

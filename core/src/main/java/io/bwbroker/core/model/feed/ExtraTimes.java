@@ -6,9 +6,7 @@ import io.bwbroker.proto.ExtraTimeList;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.Reservation;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -73,42 +71,6 @@ public final class ExtraTimes {
         for (ExtraTime entry : clipEntries(ending, intent.getEndS() - intent.getShiftS())) {
             addForeignEntry(member.getExtraTimesBuilder(), ending, entry);
         }
-    }
-
-    /** Returns the booked reservations that take over an entry of {@code released}, because they carry some of its time after {@code nowS}. */
-    static Collection<Reservation> transferExtraTimes(FeedState feed, Reservation released, long nowS) {
-        List<Reservation> leg = feed.listBooked(released.getLegId());
-        long shiftS = feed.getIntent().getShiftS();
-        long minStartS = Math.max(feed.getIntent().getStartS(), findSupersededEndS(leg, released));
-        Map<String, Reservation> adoptersById = new LinkedHashMap<>();
-        for (ExtraTime entry : listEntries(clipStarts(released, minStartS - shiftS))) {
-            long endS = NamedPart.findEndS(feed, released, entry);
-            leg.stream()
-                    .filter(other -> Math.max(Math.max(nowS, other.getStartS()), entry.getStartS() + shiftS)
-                            < Math.min(other.getEndS(), endS + shiftS))
-                    // A list would change the meaning of the ID of a change that format version 3 has made.
-                    .filter(other -> other.hasExtraTimes()
-                            || (!isKnown(other) && other.getOriginalRequestId().isEmpty()))
-                    .findFirst()
-                    .ifPresent(other -> {
-                        Reservation.Builder adopter =
-                                adoptersById.getOrDefault(other.getRequestId(), other).toBuilder();
-                        addForeignEntry(
-                                adopter.getExtraTimesBuilder(),
-                                released,
-                                entry.toBuilder().setEndS(endS).build());
-                        adoptersById.put(other.getRequestId(), adopter.build());
-                    });
-        }
-        return adoptersById.values();
-    }
-
-    /** Returns until when the customer's replacement of an earlier part of {@code leg} has covered the extra time of {@code holder}, or 0. */
-    static long findSupersededEndS(List<Reservation> leg, Reservation holder) {
-        return leg.stream()
-                .filter(earlier -> earlier.getStartS() < holder.getStartS() && Reservations.overlap(earlier, holder))
-                .mapToLong(Reservation::getEndS)
-                .reduce(0, Math::max);
     }
 
     /** Returns whether the extra time of {@code named} may be a part of the overflow entry of {@code holder}. */

@@ -179,13 +179,6 @@ public final class FeedEditor {
         return this;
     }
 
-    /** Keeps the extra time that {@code released} lists, as far as other reservations carry it. No other change of the feed may be open. */
-    public void transferExtraTimes(Reservation released, long nowS) {
-        if (!ExtraTimes.listEntries(released).isEmpty()) {
-            ExtraTimes.transferExtraTimes(getState(), released, nowS).forEach(this::putReservation);
-        }
-    }
-
     /**
      * Corrects the intent after a recovered record was added to {@code before}, because records return in any order.
      *

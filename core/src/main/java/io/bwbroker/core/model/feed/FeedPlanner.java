@@ -135,9 +135,11 @@ public final class FeedPlanner {
         }
         Reservation present = released.present();
         List<Reservation> untouched = new ArrayList<>();
-        long startS = Math.max(
-                Math.max(nowS, released.startS()),
-                ExtraTimes.findSupersededEndS(state.listBooked(present.getLegId()), present));
+        // The customer's replacement of an earlier part may have covered some of the extra time.
+        long startS = state.listBooked(present.getLegId()).stream()
+                .filter(earlier -> earlier.getStartS() < present.getStartS() && Reservations.overlap(earlier, present))
+                .mapToLong(Reservation::getEndS)
+                .reduce(Math.max(nowS, released.startS()), Math::max);
         Range<Long> releasedTime = Range.closedOpen(startS, Math.max(startS, released.endS()));
         List<Part> parts = new ArrayList<>();
         List<Reservation> releases = new ArrayList<>();
