@@ -4,7 +4,7 @@
 
 **Cause.** Only the leg's reservations had those fields, and the feed drops a released one.
 
-**Fix.** The release of the primary's last reservation stores them in `Feed.primary_constraints`, until the next primary joins. The feed's document shows no
+**Fix.** The termination of the primary's last reservation stores them in `Feed.primary_constraints`, until the next primary joins. The feed's document shows no
 `path` in between. No deposit has the field, so after a restore it depends on the order in which the receipts return.
 
 **Test.** `RevisionTermsTest.primaryThatIsBoughtAgainKeepsItsConstraints`.

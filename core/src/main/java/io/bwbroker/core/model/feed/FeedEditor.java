@@ -159,7 +159,10 @@ public final class FeedEditor {
         if (Reservations.isSettled(released) || !released.getReplacedBy().isEmpty()) {
             return this;
         }
-        if (Reservations.isPrimary(released) && !state.listBooked().isEmpty() && state.findLast("") == null) {
+        if (Reservations.isPrimary(released)
+                && Reservations.isTerminated(released)
+                && !state.listBooked().isEmpty()
+                && state.findLast("") == null) {
             keepConstraints(released);
         }
         if (state.listBooked().isEmpty()) {
