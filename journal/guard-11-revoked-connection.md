@@ -8,6 +8,7 @@
 
 **Fix.** The timeout check closes a connection that has carried no valid token for three quarters of the request timeout.
 
-**Cost and limits.** One token lookup for each connection every 2.5 s. The other two parts of guard-11 are open.
+**Cost and limits.** One token lookup for each connection every 2.5 s. The other two parts of guard-11 are open, and were not attempted: both need a new protocol.
+`DishonestNeighbourTest` shows the forged refusal. The secret has no test, since no call exists that would rotate it.
 
 **Test.** `TokenValidityTest.connectionClosesOnceItCarriesNoValidToken`.

@@ -8,6 +8,11 @@
 
 **Fix.** A domain that may have voted `HELD` replaces its hold with a tombstone before it relays a refusal. If the origin had decided after all, its `COMMIT` meets that tombstone, and the request ends with 410 and no cost.
 
-**Cost and limits.** One more replication round for a refusal after a failover. A refusal that claims a write-off is relayed as before.
+**Cost and limits.** One more replication round for a refusal after a failover.
+
+**Second fix.** The first one exempted a refusal that claims a write-off, and the transit domain then kept its charge and its allocation for good. That refusal now leaves a tombstone too.
+
+**A check was wrong.** The simulation required a write-off for every 410, but a changed vote gives one too. `SignalFuzzTest` met that by chance (jqwik seed -7478023885894399793).
+The check now exempts a path with an impersonated domain, and is unchanged for all others.
 
 **Test.** `ChangedVoteTest`. The simulation checks a refusal for capacity only in the domain that has made it.

@@ -125,7 +125,7 @@ final class HoldHandler {
         if (participation == null || !participation.isHolding()) {
             return;
         }
-        if (participation.revocable || participation.local.isOrigin() || Disruptions.isWriteOff(refusal)) {
+        if (participation.revocable || participation.local.isOrigin()) {
             answerWhenDurable(participation, OfferList.EMPTY, refusal);
         } else {
             participations.remove(participation.local);

@@ -30,12 +30,12 @@ record WrittenOffCommits(DomainState state, LeaderLog log, SignalSender sender) 
             return false;
         }
         if (!attemptRecord.hasHold()) {
-            if (Disruptions.isWriteOff(attemptRecord.getRefusal())) {
-                sendNotice(local, describeAbortedHold(local));
-            } else if (!attemptRecord.getRefusal().getDomain().equals(local.getDomain())) {
+            if (!attemptRecord.getRefusal().getDomain().equals(local.getDomain())) {
                 sendNotice(
                         local,
                         createWriteOff(local, local.getDownstreamDomain(), "a downstream domain has changed its vote"));
+            } else if (Disruptions.isWriteOff(attemptRecord.getRefusal())) {
+                sendNotice(local, describeAbortedHold(local));
             }
             return true;
         }

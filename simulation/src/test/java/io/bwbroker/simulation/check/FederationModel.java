@@ -211,9 +211,13 @@ public final class FederationModel implements Observer {
     }
 
     boolean isHonest(Reservation reservation) {
-        verify(!reservation.getNeverConfirmed() || !writtenOffIds.isEmpty(), "no write-off has caused %s", reservation);
-        return !reservation.getNeverConfirmed()
-                && reservation.getHopsList().stream().allMatch(hop -> isHonest(hop.getDomain()));
+        boolean hasHonestPath = reservation.getHopsList().stream().allMatch(hop -> isHonest(hop.getDomain()));
+        // An impersonated domain that changes its vote also causes a 410.
+        verify(
+                !reservation.getNeverConfirmed() || !writtenOffIds.isEmpty() || !hasHonestPath,
+                "no write-off has caused %s",
+                reservation);
+        return !reservation.getNeverConfirmed() && hasHonestPath;
     }
 
     private boolean isHonest(Attempt attempt) {

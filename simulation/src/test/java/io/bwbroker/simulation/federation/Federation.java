@@ -24,6 +24,7 @@ public final class Federation {
     private Conditions conditions;
     private Observer observer = Observer.NONE;
     private List<Runnable> deferredChecks;
+    private int bootCount;
 
     /**
      * @param scripted whether a test directs the run: sessions then change at once, signals reach the newest leader,
@@ -57,6 +58,15 @@ public final class Federation {
         domains.values().forEach(domain -> domain.getGroup().start());
         verify(scheduler.runUntil(this::hasAllLeaders, 30_000), "a domain has elected no leader");
         scheduler.runForMs(1_000);
+    }
+
+    /** Gives every machine a new boot ID. All nodes must be down. */
+    public void rebootMachines() {
+        bootCount++;
+    }
+
+    int getBootCount() {
+        return bootCount;
     }
 
     public boolean hasAllLeaders() {

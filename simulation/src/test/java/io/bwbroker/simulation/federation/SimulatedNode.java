@@ -174,11 +174,11 @@ public final class SimulatedNode implements StateMachine, BrokerEnvironment {
         return domain.isIsolated(index) ? OptionalLong.empty() : OptionalLong.of(domain.getMajorityTimeMs());
     }
 
-    /** Each node has a machine of its own, which a crash does not boot again. */
+    /** Each node has a machine of its own, which a crash does not boot again. See {@link Federation#rebootMachines}. */
     @Override
     public Optional<BootClock> readBootClock() {
         return Optional.of(BootClock.newBuilder()
-                .setId(domain.getId() + index)
+                .setId(domain.getId() + index + "/" + federation.getBootCount())
                 .setTimeMs(scheduler.getTimeMs())
                 .build());
     }

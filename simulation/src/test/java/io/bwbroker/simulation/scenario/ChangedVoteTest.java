@@ -3,14 +3,15 @@ package io.bwbroker.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.federation.Envelope;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The last domain votes {@code HELD}, and then {@code REFUSED} while the origin's {@code COMMIT} is on its way to the honest d1. */
@@ -25,14 +26,14 @@ class ChangedVoteTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void transitDoesNotChargeForAttemptThatTheNextLeaderAborts(boolean transitFailsOver) {
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void transitDoesNotChargeForAttemptThatTheNextLeaderAborts(boolean transitFailsOver, boolean claimsWriteOff) {
         voteHeld();
         scenario.crashLeader("d0");
         if (transitFailsOver) {
             scenario.crashLeader("d1");
         }
-        voteRefused();
+        voteRefused(claimsWriteOff);
 
         scenario.deliver(
                 "d0", "d1", scenario.listSent("d0", "d1", Signal.Type.COMMIT).getFirst());
@@ -41,16 +42,16 @@ class ChangedVoteTest {
         assertThat(scenario.getModel("d1").getChargeCount()).isZero();
     }
 
-    @Test
-    void decidedRequestEndsWithoutCost() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void decidedRequestEndsWithoutCost(boolean claimsWriteOff) {
         WriteOffScenario chain = new WriteOffScenario();
         chain.base.dropSignals("d0", "d1", Signal.Type.COMMIT);
         chain.startRequest("r", chain.createRequest(600));
         Signal vote = Signal.newBuilder()
                 .setType(Signal.Type.REFUSED)
                 .setAttempt(chain.getReservation("r").getAttempt())
-                .setRefusal(
-                        Refusal.newBuilder().setReason(Refusal.Reason.TIMEOUT).setDomain("d3"))
+                .setRefusal(createRefusal("d3", claimsWriteOff))
                 .build();
         chain.base
                 .federation
@@ -73,11 +74,21 @@ class ChangedVoteTest {
         }
     }
 
-    private void voteRefused() {
+    private void voteRefused(boolean claimsWriteOff) {
+        if (claimsWriteOff) {
+            scenario.checked.model().markWrittenOff(DishonestNeighbour.ID);
+        }
         sendVote(Signal.newBuilder()
                 .setType(Signal.Type.REFUSED)
-                .setRefusal(
-                        Refusal.newBuilder().setReason(Refusal.Reason.TIMEOUT).setDomain(DishonestNeighbour.ID)));
+                .setRefusal(createRefusal(DishonestNeighbour.ID, claimsWriteOff)));
+    }
+
+    private static Refusal createRefusal(String domainId, boolean claimsWriteOff) {
+        return Refusal.newBuilder()
+                .setReason(Refusal.Reason.TIMEOUT)
+                .setDomain(domainId)
+                .setRule(claimsWriteOff ? Limits.WRITE_OFF_RULE : "")
+                .build();
     }
 
     private void sendVote(Signal.Builder vote) {

@@ -204,6 +204,20 @@ class ClockTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void bootClockTellsDowntimeOfAllDomainsFromAStepOfTheirClocks(boolean clocksStep) {
+        assertThat(lowerCapacityAfterRestart(clocksStep, /* machinesBoot= */ false))
+                .asString()
+                .contains(clocksStep ? "CONFLICT" : "Success");
+    }
+
+    /** The known issue replica-5. The reservation has ended, so the change must succeed. */
+    @Test
+    void expectedFailureDowntimeWithRebootLooksLikeAStepOfTheClocks() {
+        assertThat(lowerCapacityAfterRestart(/* clocksStep= */ false, /* machinesBoot= */ true))
+                .asString()
+                .contains("CONFLICT");
+    }
+
+    private static Reply<DomainConfig> lowerCapacityAfterRestart(boolean clocksStep, boolean machinesBoot) {
         Scenario scenario =
                 new Scenario(FederationSpec.createChain(3, 1, Scenario.CAPACITY_MBPS), BrokerOptions.DEFAULT, Set.of());
         scenario.reserve("r", 6_000);
@@ -212,11 +226,14 @@ class ClockTest {
             scenario.setClockOffsetMs(domain.getId(), clocksStep ? 2 * HOUR_MS : 0);
         }
         scenario.runForMs(clocksStep ? 1_000 : 2 * HOUR_MS);
+        if (machinesBoot) {
+            scenario.federation.rebootMachines();
+        }
 
         scenario.federation.listDomains().forEach(domain -> domain.restart(0, ReplicationGroup.Disk.INTACT));
         scenario.runForMs(10_000);
 
-        assertThat(lowerCapacity(scenario)).asString().contains(clocksStep ? "CONFLICT" : "Success");
+        return lowerCapacity(scenario);
     }
 
     @Test

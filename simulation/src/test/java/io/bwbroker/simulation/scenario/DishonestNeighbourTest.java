@@ -26,6 +26,7 @@ import io.bwbroker.simulation.federation.FederationSpec;
 import io.bwbroker.simulation.federation.Scheduler;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +42,28 @@ class DishonestNeighbourTest {
                 .setSource(FederationSpec.getSource("d0"));
         sendForgedSignal(DishonestNeighbour.createSignal(HOLD, attempt));
         assertThat(scenario.checked.model().countHolds()).isZero();
+    }
+
+    /** The known issue guard-11. The answer must not name d2, which has never seen the request. */
+    @Test
+    void expectedFailureCanRefuseInTheNameOfADomainBehindIt() {
+        Scenario chain = new Scenario(Scenario.createChain(), BrokerOptions.DEFAULT, Set.of("d1"));
+        ClientCall<Reservation> call = chain.reserve("r", 6_000);
+        Signal hold = chain.listSent("d0", "d1", HOLD).getFirst();
+
+        chain.deliver(
+                "d1",
+                "d0",
+                Signal.newBuilder()
+                        .setType(REFUSED)
+                        .setAttempt(hold.getAttempt())
+                        .setRefusal(Refusal.newBuilder()
+                                .setReason(Refusal.Reason.POLICY)
+                                .setDomain("d2"))
+                        .build());
+
+        assertThat(chain.getModel("d2").findAttemptRecord(hold.getAttempt())).isNull();
+        assertThat(call.getValue().getRefusal().getDomain()).isEqualTo("d2");
     }
 
     @Test
