@@ -58,13 +58,14 @@ export class BookingForm {
   /**
    * @param {Feed[]} feeds earliest first
    * @param {string} [label] the label that selected `feeds`
+   * @param {string} [warning] why `feeds` may not be all that have `label`
    */
-  openChange(feeds, label) {
+  openChange(feeds, label, warning) {
     if (this.#buying) {
       const title = getElement("booking-title", HTMLElement).textContent;
       throw new Error(`The form still waits for the answer to "${title}". Try again afterwards.`);
     }
-    this.#resetForm(`Change ${label ?? feeds[0].feed_id}`, feeds, label, false);
+    this.#resetForm(`Change ${label ?? feeds[0].feed_id}`, feeds, label, false, warning);
     this.#dialog.showModal();
   }
 
@@ -89,13 +90,14 @@ export class BookingForm {
    * @param {Feed[]} feeds
    * @param {string | undefined} label
    * @param {boolean} newMatch
+   * @param {string} [warning]
    */
-  #resetForm(title, feeds, label, newMatch) {
+  #resetForm(title, feeds, label, newMatch, warning) {
     cancelAction(this.#form);
     this.#partialPurchase = undefined;
     this.#label = label;
     this.#draftTitle = feeds.length === 0 ? title : undefined;
-    this.#fields = new FeedFields(feeds, () => this.#handleEdit());
+    this.#fields = new FeedFields(feeds, () => this.#handleEdit(), warning);
     getElement("booking-title", HTMLElement).textContent = title;
     getElement("start-label", HTMLElement).textContent =
       `Local start${[" (empty for now)", ""][feeds.length] ?? " of the first feed"}`;

@@ -106,6 +106,7 @@ export function createActions(app, reopenPanel, notice, label) {
       app.openChange(
         details.flatMap(({ feed }) => feed ?? []).sort((first, second) => first.start.localeCompare(second.start)),
         label,
+        missingWarning,
       );
     }
   }

@@ -54,12 +54,15 @@ export class FeedFields {
   /** The labels, as "name:value", that all of `#bookedFeeds` have. */
   #sharedLabels;
   #editListener;
+  #missingWarning;
 
   /**
    * @param {Feed[]} feeds the booked feeds to change, earliest first; empty for a new booking
    * @param {() => void} editListener runs when a row is added or removed
+   * @param {string} missingWarning why `feeds` may lack some that the user has selected
    */
-  constructor(feeds, editListener) {
+  constructor(feeds, editListener, missingWarning = "") {
+    this.#missingWarning = missingWarning;
     this.#bookedFeeds = feeds;
     this.#editListener = editListener;
     this.#rows = feeds.map((feed) => createFeedRow(feed, feed));
@@ -151,7 +154,7 @@ export class FeedFields {
         ? edited
         : changes.filter(({ feed }) => feed.health !== "ok" || feed.left_behind.length > 0);
     if (revised.length + newFeeds.length === 0) {
-      throw new Error("These values are already booked.");
+      throw new Error(`The feeds in this form are already booked with these values. ${this.#missingWarning}`.trim());
     }
     return [...revised.map(({ feed, revision }) => createRevisionOrder(feed, revision)), ...newFeeds];
   }

@@ -46,11 +46,18 @@ export function createLabelPanel(app, label, notice) {
   const actions = createActions(app, (text) => app.showLabel(label, text), notice, label);
 
   /** @param {LabelSummary} summary */
-  function renderSummary({ feeds, booked_count: bookedCount, net_micros: netMicros, origins_by_freshness: origins }) {
+  function renderSummary(summary) {
+    const { feeds, booked_count: bookedCount, net_micros: netMicros, origins_by_freshness: origins } = summary;
     const freshness = describeFreshness(origins);
     const excluded = formatDomains(app.context.excluded_origins);
     const incompleteness = [freshness, excluded && `--domain excludes ${excluded}`].filter(Boolean).join(" · ");
-    const missingWarning = incompleteness && `Feeds may be missing or out of date (${incompleteness}).`;
+    const terminatedIds = summary.terminated_feed_ids.join(", ");
+    const missingWarning = [
+      incompleteness && `Feeds may be missing or out of date (${incompleteness}).`,
+      terminatedIds && `A carrier has terminated ${terminatedIds}, which only a new feed can replace.`,
+    ]
+      .filter(Boolean)
+      .join(" ");
     const warnings = [
       missingWarning,
       bookedCount > MAX_ROW_COUNT && `The first ${MAX_ROW_COUNT} are below; a search for the label shows all.`,

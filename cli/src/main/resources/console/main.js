@@ -69,7 +69,7 @@ async function runConsole() {
     showLink: (linkId) => showPanel(createLinkPanel(app, linkId)),
     showFeed: (origin, feedId, notice) => showPanel(createFeedPanel(app, origin, feedId, notice)),
     showLabel: (label, notice) => showPanel(createLabelPanel(app, label, notice)),
-    openChange: (feeds, label) => bookingForm?.openChange(feeds, label),
+    openChange: (feeds, label, warning) => bookingForm?.openChange(feeds, label, warning),
     openStatement: (label) => openStatement?.(label),
     highlight: (highlight) => map.setHighlight(highlight),
     refreshList: () => list?.refresh(),

@@ -163,6 +163,7 @@ interface FeedPage {
 interface LabelSummary {
   feeds: FeedSummary[];
   booked_count: number;
+  terminated_feed_ids: string[];
   net_micros: Micros;
   origins_by_freshness: OriginsByFreshness;
 }
@@ -248,7 +249,7 @@ interface App {
   showLink(linkId: string): void;
   showFeed(origin: string, feedId: string, notice?: string): void;
   showLabel(label: string, notice?: string): void;
-  openChange(feeds: Feed[], label?: string): void;
+  openChange(feeds: Feed[], label?: string, warning?: string): void;
   openStatement(label?: string): void;
   highlight(highlight?: MapHighlight): void;
   refreshList(): void;

@@ -1,6 +1,7 @@
 package io.bwbroker.client;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Instant;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param changedBy the ID of the customer's last request, revision or group that changed the feed; a reroute keeps it
  * @param leftBehind the request IDs of those {@code reservations} that do not match the feed's sites, bandwidth or interval
  * @param reservations those that are not released, by role and then by start
+ * @param uncertain in a listing: a commit that continues the feed, or that a recovery repeats, is in progress
  */
 public record Feed(
         String feedId,
@@ -46,7 +48,8 @@ public record Feed(
         String changedBy,
         Instant createdAt,
         List<String> leftBehind,
-        List<Reservation> reservations) {
+        List<Reservation> reservations,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean uncertain) {
 
     /** Returns {@code labels} and {@code retainedLabels}, which together determine the feed's schedule and row. */
     public Map<String, String> mergeLabels() {

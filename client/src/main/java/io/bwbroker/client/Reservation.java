@@ -1,6 +1,7 @@
 package io.bwbroker.client;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param leftBehind the extensions and backups of the replaced reservation that no longer fit this one
  * @param writtenOff in a listing: the request has ended with 410, although its {@code outcome} stays pending
  * @param role "primary" or "backup"
+ * @param uncertain its commit is in progress, so it may be confirmed although {@code outcome} is pending
  */
 public record Reservation(
         String reservationId,
@@ -56,7 +58,8 @@ public record Reservation(
         List<Disruption> disruptions,
         String feedId,
         @Nullable String role,
-        boolean writtenOff) {
+        boolean writtenOff,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean uncertain) {
 
     /** {@code type} is {@code outage}, which has {@code link} and {@code end}, or {@code termination}, which has {@code reason}. */
     public record Disruption(

@@ -52,6 +52,15 @@ class ClientTest {
     }
 
     @Test
+    void preservesTheUncertainFlagOfAListing() {
+        for (Class<?> type : List.of(Reservation.class, Feed.class)) {
+            assertThat(Json.write(Json.read("{\"uncertain\": true}".getBytes(UTF_8), type)))
+                    .contains("\"uncertain\":true");
+            assertThat(Json.write(Json.read("{}".getBytes(UTF_8), type))).doesNotContain("uncertain");
+        }
+    }
+
+    @Test
     void writeOffIsFinal() throws IOException {
         MockNode node = startNode(createResponse(410, "{\"detail\": \"d2 was written off\"}"));
         FeedRevision revision = FeedRevision.EMPTY.withMbps(1).withMaxPriceMicros(null);

@@ -137,7 +137,10 @@ public final class EventsCommand implements Callable<Integer> {
         }
     }
 
-    private <T> void printFeed(String domain, EventFeed<T> feed, String cursorKey, CursorFile cursors) {
+    private <T> void printFeed(String domain, EventFeed<T> feed, String sharedKey, CursorFile cursors) {
+        // A run with an ID prints only some events, so it must not advance the cursor of the others.
+        String cursorKey = id == null ? sharedKey : sharedKey + "/" + id;
+        long lastSeq = Math.max(cursors.getSeq(sharedKey), cursors.getSeq(cursorKey));
         Consumer<EventFeed.Page<T>> consumer = page -> {
             printEvents(
                     domain,
@@ -148,12 +151,12 @@ public final class EventsCommand implements Callable<Integer> {
         };
         if (follow) {
             feed.follow(
-                    cursors.getSeq(cursorKey),
+                    lastSeq,
                     consumer,
                     failure ->
                             command.commandLine().getErr().println("warning: still trying; " + failure.getMessage()));
         } else {
-            feed.readPages(cursors.getSeq(cursorKey), consumer);
+            feed.readPages(lastSeq, consumer);
         }
     }
 

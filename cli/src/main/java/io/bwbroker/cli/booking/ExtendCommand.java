@@ -86,7 +86,7 @@ public final class ExtendCommand extends CustomerCommand {
         if (!json && !refusals.isEmpty()) {
             refusals.forEach(refusal -> output.println(Formats.escapeControlCharacters(refusal)));
             output.println(
-                    "A refusal is final for its NAME. Try a shorter --duration, or fewer feeds, under another one.");
+                    "A refusal is final for this NAME and these feeds. Try a shorter --duration, or fewer feeds, under another NAME.");
         }
         return refusals.isEmpty() ? 0 : 1;
     }

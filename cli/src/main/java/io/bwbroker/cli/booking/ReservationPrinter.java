@@ -192,7 +192,7 @@ public final class ReservationPrinter {
                 "feed", "state", "health", "source", "destination", "Gbps", "start", "end", "backup", currency);
         feeds.forEach(feed -> table.addRow(
                 feed.feedId(),
-                feed.state(),
+                feed.state() + (feed.uncertain() ? " (uncertain)" : ""),
                 feed.health(),
                 feed.source(),
                 feed.destination(),

@@ -43,10 +43,15 @@ record FeedIndex(SortedMap<String, OriginMonitor> monitorsByOrigin) {
             List<Announcement> announcements,
             Map<Freshness, List<String>> originsByFreshness) {}
 
-    /** {@code feeds} are the earliest of the {@code bookedCount} that are not released. {@code netMicros} covers all. */
+    /**
+     * {@code feeds} are the earliest of the {@code bookedCount} that are not released. {@code netMicros} covers all.
+     *
+     * @param terminatedFeedIds the wholly terminated feeds whose time has not ended
+     */
     record LabelSummary(
             List<FeedSummary> feeds,
             int bookedCount,
+            List<String> terminatedFeedIds,
             BigInteger netMicros,
             Map<Freshness, List<String>> originsByFreshness) {}
 
@@ -96,6 +101,13 @@ record FeedIndex(SortedMap<String, OriginMonitor> monitorsByOrigin) {
         return new LabelSummary(
                 booked.stream().collect(Comparators.least(MAX_LABEL_FEED_COUNT, BY_START)),
                 booked.size(),
+                confirmed.stream()
+                        .filter(feed ->
+                                feed.status().equals("terminated") && feed.end().isAfter(Instant.now()))
+                        .sorted(BY_START)
+                        .limit(MAX_LABEL_FEED_COUNT)
+                        .map(FeedSummary::feedId)
+                        .toList(),
                 confirmed.stream()
                         .map(feed -> BigInteger.valueOf(Objects.requireNonNull(feed.netMicros())))
                         .reduce(BigInteger.ZERO, BigInteger::add),

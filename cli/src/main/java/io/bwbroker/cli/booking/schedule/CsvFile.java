@@ -56,9 +56,7 @@ final class CsvFile {
 
     /** Throws if two stray quotation marks, such as ditto marks, have joined the line of a feed to {@code record}, which was read from {@code source}. */
     private static void checkQuotedLines(Path file, CSVRecord record, String source, char delimiter, Header header) {
-        // The lines of two feeds have twice the delimiters of one.
-        if (source.lines().limit(2).count() < 2
-                || CharMatcher.is(delimiter).countIn(source) < 2 * (header.getColumnCount() - 1)) {
+        if (source.lines().limit(2).count() < 2 || !mayJoinRows(file, source, delimiter, header)) {
             return;
         }
         int idIndex = header.getIndex(Column.REQUEST_ID);
@@ -75,6 +73,18 @@ final class CsvFile {
                             "%s: a quotation mark in row %d starts a cell that contains the line of '%s'; remove the mark, or write it as \"\"\"\""
                                     .formatted(file, record.getRecordNumber(), id));
                 });
+    }
+
+    /**
+     * The last line of a valid cell is followed by the rest of its row, and so can resemble a feed too. Joined rows also have the
+     * delimiters of two rows, a feed in their first line, or two cells that are only a quotation mark.
+     */
+    private static boolean mayJoinRows(Path file, String source, char delimiter, Header header) {
+        List<Row> lines = parseLeniently(file, source.replace('"', '\''), delimiter, Long.MAX_VALUE)
+                .toList();
+        return CharMatcher.is(delimiter).countIn(source) >= 2 * (header.getColumnCount() - 1)
+                || header.resemblesFeed(lines.getFirst())
+                || lines.stream().filter(line -> line.cells().contains("'")).count() >= 2;
     }
 
     private static Stream<Row> parseLeniently(Path file, String text, char delimiter, long maxRowCount) {

@@ -5,6 +5,9 @@ import io.bwbroker.cli.support.text.Quantities;
 import io.bwbroker.cli.support.text.TimeParser;
 import io.bwbroker.cli.support.text.TimeText;
 import io.bwbroker.cli.support.text.Zones;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -230,13 +233,29 @@ final class IntervalParser {
                     && !otherUnit.isEmpty()
                     && !otherUnit.equals(unit)
                     && cell.matches("[0.,:]*[1-9].*")
-                    && !parseDuration(cell, otherUnit).equals(duration)) {
+                    && !isRoundedDuration(cell, otherUnit, duration)
+                    && !parseDuration(cell, otherUnit).equals(duration)
+                    && !isRoundedDuration(value.text(), unit, parseDuration(cell, otherUnit))) {
                 throw new InvalidValueException(
                         "is ambiguous beside %s '%s'; put the whole duration into one column, or pass --column duration=HEADING",
                         heading, cell);
             }
         }
         return duration;
+    }
+
+    /** Returns whether {@code cell} is {@code duration} in {@code unit}, rounded to decimals. A whole number may be only a part of it. */
+    private static boolean isRoundedDuration(String cell, String unit, Duration duration) throws InvalidValueException {
+        if (!cell.matches("\\d{1,9}[.,]0*[1-9]\\d*")) {
+            return false;
+        }
+        BigDecimal number = new BigDecimal(cell.replace(',', '.'))
+                .round(MathContext.DECIMAL32)
+                .stripTrailingZeros();
+        BigDecimal unitSeconds = BigDecimal.valueOf(parseDuration("1", unit).toSeconds());
+        return BigDecimal.valueOf(duration.toSeconds())
+                .divide(unitSeconds, number.scale(), RoundingMode.HALF_UP)
+                .equals(number);
     }
 
     /** Returns h, m or s, or the empty string if {@code heading} names no unit of time. */

@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the columns that describe no part of a feed into labels. */
@@ -49,12 +51,15 @@ final class LabelColumns {
         }
     }
 
-    /** Throws if a column with an invalid value is a label of one of {@code feeds}. A sync would take it for deleted, and remove it from all. */
+    /** Throws if a column with an invalid heading or value is a label of one of {@code feeds}. A sync would take it for deleted, and remove it from all. */
     static void checkBookedLabels(Table table, List<Feed> feeds) {
         List<String> headings = table.header().getRow().cells();
         for (String heading : headings) {
             String name = Labels.normalizeName(heading);
             int index = headings.indexOf(heading);
+            if (heading.contains("\uFFFD")) {
+                checkUndecodedHeading(heading, headings, feeds);
+            }
             if (table.rows().stream().anyMatch(row -> !isValidValue(getValue(row, index)))
                     && feeds.stream().anyMatch(feed -> feed.labels().containsKey(name))) {
                 throw new CommandException("nothing was changed, because the column of the label " + name
@@ -62,6 +67,24 @@ final class LabelColumns {
                         + " bytes, or text that is not UTF-8; shorten it, or save the file as CSV UTF-8 or .xlsx");
             }
         }
+    }
+
+    /** Throws if {@code heading} may have given a label of {@code feeds}, which none of {@code headings} gives now. */
+    private static void checkUndecodedHeading(String heading, List<String> headings, List<Feed> feeds) {
+        // A run of U+FFFD stands for a few letters or separators of the name.
+        Pattern namePattern = Pattern.compile(Stream.of(heading.split("\uFFFD+", -1))
+                .map(part -> Pattern.quote(Labels.normalizeName(part)))
+                .collect(Collectors.joining("[a-z_.-]{0,4}")));
+        Set<String> names = headings.stream().map(Labels::normalizeName).collect(Collectors.toSet());
+        feeds.stream()
+                .flatMap(feed -> Labels.removeReserved(feed.labels()).keySet().stream())
+                .filter(name ->
+                        !names.contains(name) && namePattern.matcher(name).matches())
+                .findFirst()
+                .ifPresent(name -> {
+                    throw new CommandException("nothing was changed, because the heading of the label " + name
+                            + " is not UTF-8; save the file as CSV UTF-8 or .xlsx");
+                });
     }
 
     Set<String> getNames() {

@@ -28,6 +28,11 @@ final class ReleaseHistory {
     /** The ID of the revision with which a sync releases a feed. It becomes the feed's {@code changed_by}. */
     static final String RELEASE_REVISION_ID = RowFeeds.GROUP_ID_PREFIX + "release";
 
+    enum Cause {
+        TERMINATION,
+        CUSTOMER
+    }
+
     private final BrokerClient origin;
     private final Supplier<Map<String, List<Reservation>>> releasedByFeedId = Suppliers.memoize(this::fetchReleased);
     private final Supplier<Map<String, Long>> releaseSeqsByRequestId = Suppliers.memoize(this::fetchReleaseSeqs);
@@ -77,6 +82,19 @@ final class ReleaseHistory {
                                 Comparator.comparing(part -> releaseSeqsByRequestId
                                         .get()
                                         .getOrDefault(part.requestId(), hasTermination(part) ? 0 : Long.MAX_VALUE)))));
+    }
+
+    /** Returns, for each released reservation in a gap of {@code leg}, the cause of the last release of its time. */
+    Stream<Cause> streamGapCauses(BookedLeg leg) {
+        return streamParts(leg.feed())
+                .filter(part -> !part.isBooked() && part.replacedBy() == null && leg.isMissing(part))
+                .map(part -> isTerminated(
+                                leg.feed(),
+                                other -> leg.isMissing(other)
+                                        && other.start().isBefore(part.end())
+                                        && other.end().isAfter(part.start()))
+                        ? Cause.TERMINATION
+                        : Cause.CUSTOMER);
     }
 
     /** Returns the extra time that {@code feed} has taken over or was given by extensions, without what its customer has cancelled. */

@@ -17,8 +17,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,13 @@ final class RowComparison {
      * @param releases the row's other feeds, which are released once the row is booked
      */
     record Decision(ScheduleRow row, @Nullable Step step, List<BookingResult> results, List<Feed> releases) {}
+
+    private enum Repair {
+        NONE,
+        NEEDED,
+        /** It is needed, but would undo a release by the customer. */
+        BLOCKED
+    }
 
     private final FederationClient federation;
     private final BookedFeeds booked;
@@ -239,7 +248,14 @@ final class RowComparison {
                     schedule.name(),
                     Stream.concat(Stream.of(feed), otherFeeds.stream()).toList());
         }
-        boolean repairs = needsRepair(feed, target, applied.isEdited(row, ScheduleRow.SERVICE_COLUMNS));
+        Repair repair = selectRepair(feed, target, applied.isEdited(row, ScheduleRow.SERVICE_COLUMNS));
+        boolean repairs = repair == Repair.NEEDED;
+        String blockedMessage =
+                "a part of %s was terminated, and its repair would also buy a part that was released elsewhere; --overwrite books the row"
+                        .formatted(feed.feedId());
+        if (repair == Repair.BLOCKED) {
+            noteListener.accept(blockedMessage);
+        }
         if (!repairs
                 && target.backup() != feed.backup()
                 && backupFeed.equals(feed)
@@ -257,6 +273,10 @@ final class RowComparison {
                 && LegacyRows.readAppliedRow(feed.mergeLabels(), row).isPresent()
                 && target.hasSameValues(current)
                 && backupTarget.hasSameService(target.withBackupValues(feed));
+        if (unchanged && repair == Repair.BLOCKED) {
+            return new Decision(
+                    row, null, BookingResult.listFailures(row, Outcome.RELEASED, blockedMessage), otherFeeds);
+        }
         return unchanged && !repairs
                 ? new Decision(row, null, BookingResult.listResults(row, feed), otherFeeds)
                 : planRevision(row, target, feed, repairs, otherFeeds);
@@ -298,20 +318,25 @@ final class RowComparison {
 
     /**
      * Returns whether a leg differs from the feed and is to be bought again. What the customer has released or left behind stays so
-     * until the row is {@code edited}. A repair covers all legs, so a primary that the customer has released prevents it.
+     * until the row is {@code edited}. A repair covers all legs, so any part that the customer has released prevents it.
      */
-    private boolean needsRepair(Feed feed, ScheduleRow target, boolean edited) {
+    private Repair selectRepair(Feed feed, ScheduleRow target, boolean edited) {
         List<BookedLeg> legs = Stream.of(false, true)
                 .filter(backup -> !backup || (feed.backup() && target.backup()))
                 .map(backup -> BookedLeg.of(feed, backup))
                 .filter(leg -> leg.isLeftBehind() || !leg.findGaps().isEmpty())
                 .toList();
         if (options.overwrite() || edited) {
-            return !legs.isEmpty();
+            return legs.isEmpty() ? Repair.NONE : Repair.NEEDED;
         }
-        return legs.stream()
-                .filter(leg -> !leg.findGaps().isEmpty() && (!leg.backup() || RowFeeds.hasPrimary(feed)))
-                .anyMatch(leg -> getHistory(feed).isTerminated(feed, leg::isMissing));
+        Set<ReleaseHistory.Cause> causes = legs.stream()
+                .filter(leg -> !leg.findGaps().isEmpty())
+                .flatMap(leg -> getHistory(feed).streamGapCauses(leg))
+                .collect(Collectors.toSet());
+        if (!causes.contains(ReleaseHistory.Cause.TERMINATION)) {
+            return Repair.NONE;
+        }
+        return causes.contains(ReleaseHistory.Cause.CUSTOMER) ? Repair.BLOCKED : Repair.NEEDED;
     }
 
     /** Nobody can book the past, so a feed that is on air matches a row that starts earlier. */

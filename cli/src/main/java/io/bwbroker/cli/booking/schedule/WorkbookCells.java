@@ -28,6 +28,10 @@ final class WorkbookCells {
     private static final Pattern ZONE_SUFFIX =
             Pattern.compile("\\(?([A-Z]{2,5}|Z|(UTC|GMT)?[+-]\\d[\\d:]*|[A-Za-z]+/[\\w/]+)\\)?");
 
+    /** These suffixes name no zone. Any other may, so an unknown one is an error. */
+    private static final Pattern ZONELESS_SUFFIX =
+            Pattern.compile("\\(?(HRS?|HOURS|UHR|MINS?|LT|LOCAL|KO|FT|START|END|LIVE|TB[ACD])\\)?");
+
     private static final Pattern ESCAPED_CHARACTER = Pattern.compile("_x(\\p{XDigit}{4})_");
     private static final Pattern ISO_TIME =
             Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)?T?(?:(\\d\\d:[\\d:]+(?:\\.\\d{1,9})?)\\d*)?Z?");
@@ -146,7 +150,7 @@ final class WorkbookCells {
         String suffix = section.literals().getLast().strip();
         return section.codes().contains("h")
                         && ZONE_SUFFIX.matcher(suffix).matches()
-                        && !suffix.matches("HRS?|HOURS|UHR|MINS?")
+                        && !ZONELESS_SUFFIX.matcher(suffix).matches()
                 ? new Value(time.text() + " " + suffix, time.display())
                 : time;
     }

@@ -83,7 +83,9 @@ public record TimeText(
         }
         String beforeZone = match.group().substring(0, match.start("zone"));
         // No range has a space only before its dash, a T, or a colon only in its start.
-        if (beforeZone.matches("(?i).*([ (=]|\\dT[\\d:]+)") || (beforeZone + zone).matches(".*:\\d\\d-\\d{4}")) {
+        if (beforeZone.matches("(?i).*([ (=]|\\dT[\\d:]+)")
+                || (beforeZone + zone).matches(".*:\\d\\d-\\d{4}")
+                || isOffsetAfterMeridiem(match, zone)) {
             return;
         }
         int startHour = parseNumber(match, "hour");
@@ -95,6 +97,18 @@ public record TimeText(
             throw new InvalidValueException(
                     "is ambiguous: it can be a range or have an offset; write one time, and a space before an offset");
         }
+    }
+
+    /** Returns whether {@code zone}, as in 7:30pm-05:00, has the form of an offset, and as the end of a range would be too late. */
+    private static boolean isOffsetAfterMeridiem(Matcher match, String zone) throws InvalidValueException {
+        if (findGroup(match, "meridiem") == null || !zone.matches("-0[3-9](:?00)?|-03:?30")) {
+            return false;
+        }
+        // A 12-hour clock that writes 7:30 for the start does not write 09:00 for the end.
+        Duration period = Duration.ofHours(match.group("hour").length() == 1 ? 24 : 12);
+        Duration range =
+                Duration.ofHours(Integer.parseInt(zone.substring(1, 3))).minus(parseTimeOfDay(match));
+        return Math.floorMod(range.toMinutes(), period.toMinutes()) > MAX_OVERNIGHT_RANGE_HOURS * 60;
     }
 
     private static Duration parseTimeOfDay(Matcher match) throws InvalidValueException {

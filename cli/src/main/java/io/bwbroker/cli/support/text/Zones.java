@@ -27,6 +27,10 @@ public final class Zones {
     /** These follow daylight saving. */
     private static final Map<String, String> GENERIC_ZONES = Map.of(
             "ET", "America/New_York", "CT", "America/Chicago", "MT", "America/Denver", "PT", "America/Los_Angeles");
+
+    /** It is not among {@link #USUAL_ZONES}, because other zones use BST too. */
+    private static final String UK_ZONE = "Europe/London";
+
     /** Each of these zones is the usual meaning of its abbreviations, except for {@link #SHARED_ABBREVIATIONS}. */
     private static final List<ZoneId> USUAL_ZONES = Stream.concat(
                     GENERIC_ZONES.values().stream(),
@@ -74,7 +78,9 @@ public final class Zones {
         if (offset.matches()) {
             return localTime.toInstant(parseOffset(offset));
         }
-        String zoneId = GENERIC_ZONES.getOrDefault(zoneText.toUpperCase(Locale.ROOT), zoneText);
+        String zoneId = zoneText.equalsIgnoreCase("UK")
+                ? UK_ZONE
+                : GENERIC_ZONES.getOrDefault(zoneText.toUpperCase(Locale.ROOT), zoneText);
         if (zoneId.matches("[A-Za-z]{1,5}")) {
             return resolveAbbreviation(localTime, zoneId.toUpperCase(Locale.ROOT), defaultZone);
         }

@@ -72,6 +72,13 @@ class PublishedSheetTest {
             date,Start UTC*,End UTC: | 2028-07-19,15:00,17:00 | 2028-07-19T15:00 | 2028-07-19T17:00
             date,Start U.T.C. (hh:mm),End | 2028-07-19,15:00,17:00 | 2028-07-19T15:00 | 2028-07-19T17:00
             start,Hours,Minutes | 2028-02-19 15:00,2.5,150 | 2028-02-19T15:00 | 2028-02-19T17:30
+            start,Hours,Minutes | 2028-02-19 15:00,1.67,100 | 2028-02-19T15:00 | 2028-02-19T16:40
+            start,Hours,Minutes | 2028-02-19 15:00,1.70,100 | 2028-02-19T15:00 | 2028-02-19T16:40
+            start,Hours,Minutes | 2028-02-19 15:00,1.66666666666667,100 | 2028-02-19T15:00 | 2028-02-19T16:40
+            start,Duration (h),Minutes | 2028-02-19 15:00,1.7,100 | 2028-02-19T15:00 | 2028-02-19T16:42
+            date,start,end | 2028-02-19,7:30pm-05:00,10:30pm-05:00 | 2028-02-20T00:30 | 2028-02-20T03:30
+            date,start,end | 2028-02-19,3:00pm-05:00,5:00pm-05:00 | 2028-02-19T20:00 | 2028-02-19T22:00
+            start,duration | 19 Feb 2028 11 AM-0800,2h | 2028-02-19T19:00 | 2028-02-19T21:00
             start,Hours,Minutes | 2028-02-19 15:00,0,45 | 2028-02-19T15:00 | 2028-02-19T15:45
             start,hours | 2028-02-19 15:00,2.5 | 2028-02-19T15:00 | 2028-02-19T17:30
             start,end,duration | 2028-02-19 15:00,18:00,90m | 2028-02-19T15:00 | 2028-02-19T18:00
@@ -98,6 +105,12 @@ class PublishedSheetTest {
             date,start,duration  | 2028-02-19,0900-1100,2h | it can be a range
             date,start,duration  | 2028-02-19,09.00-11:00,2h | it can be a range
             date,start,duration  | 2028-02-19,7:30pm-10:30,3h | it can be a range
+            date,start,duration  | 2028-02-19,07:30pm-09:00,3h | it can be a range
+            date,start,duration  | 2028-02-19,7:30am-09:00,3h | it can be a range
+            date,start,duration  | 2028-02-19,11:30pm-03:00,3h | it can be a range
+            date,start,duration  | 2028-02-19,9:00am-5:00,3h | it can be a range
+            start,Hours,Minutes  | 2028-02-19 15:00,1.00,58 | is ambiguous beside Hours '1.00'
+            start,Hours,Minutes  | 2028-02-19 15:00,1.5,100 | is ambiguous beside Hours '1.5'
             start,duration       | 2028-02-19 22:00-01:00,3h | it can be a range
             start,duration       | 09:00-11:00 19 Feb 2028,2h | it can be a range
             start,Hours,Minutes  | 2028-02-19 15:00,2,30    | is ambiguous beside Hours '2'
@@ -225,6 +238,23 @@ class PublishedSheetTest {
         assertThat(parseText(createText.apply("\"truck\nAnn, Bo, Cy, Di, Ed, Flo, Gus, Hal\"")))
                 .hasSize(2);
         assertThatThrownBy(() -> parseText(createText.apply("\""))).hasMessageContaining("a quotation mark in row 2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "start,end,notes,crew\nm1,a,b,6,%1$s,\"\nm2,a,b,6,%1$s,\",Ann",
+                "start,end,notes,crew\nm1,a,b,6,%1$s,\"truck\nm2,a,b,6,%1$s,55\",Ann"
+            })
+    void rejectsQuotationMarksThatJoinAFeedToAShortRow(String text) {
+        assertThatThrownBy(() -> parseText(FEED_HEADER + text.formatted(TIMES)))
+                .hasMessageContaining("contains the line of 'm2'");
+    }
+
+    @Test
+    void rejectsDittoMarksThatJoinAFeedToAnIncompleteRow() {
+        assertThatThrownBy(() -> parseText("id,match,from,to,gbps,start,end\nm1,\"\nm2,\",a,b,6," + TIMES))
+                .hasMessageContaining("contains the line of 'm2'");
     }
 
     @ParameterizedTest

@@ -128,6 +128,25 @@ class WorkbookTest {
         assertThat(table.rows().getFirst().cells().getLast()).isEqualTo(expected);
     }
 
+    /** The serial 46936 is 2028-07-02. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            KO      | 2028-07-02T15:00:00Z
+            LT      | 2028-07-02T15:00:00Z
+            LOCAL   | 2028-07-02T15:00:00Z
+            (LOCAL) | 2028-07-02T15:00:00Z
+            TBC     | 2028-07-02T15:00:00Z
+            UK      | 2028-07-02T14:00:00Z
+            CEST    | 2028-07-02T13:00:00Z
+            SAST    | row 2: start '15:00:00 SAST' has the zone abbreviation SAST
+            """)
+    void readsTheSuffixOfATimeFormat(String suffix, String expected) throws IOException {
+        formatCode = "hh:mm\" " + suffix + "\"";
+
+        assertThat(describeFile(writeWorkbook("backup", createCells("0=6", "14=46936", "98=0.625", "98=0.75"))))
+                .startsWith(expected);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             0=6     | 20=0.125 | PT3H

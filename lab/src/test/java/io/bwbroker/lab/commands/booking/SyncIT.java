@@ -14,6 +14,7 @@ import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.Feed;
 import io.bwbroker.client.FeedRevision;
 import io.bwbroker.client.RejectedException;
+import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationRequest;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -512,6 +513,53 @@ class SyncIT extends SyncFixture {
         assertThat(runCommand(2, "book " + file + " --sync --yes")).contains("not UTF-8");
 
         assertThat(getFeed("encoded").labels()).containsEntry("match", "K\u00F6ln");
+    }
+
+    @Test
+    void removesNoLabelBecauseItsHeadingIsNotUtf8() throws Exception {
+        Path file = writeFile("season", createRow("heading"));
+        String text = Files.readString(file).replace(",match", ",Regi\u00F3n");
+        runCommand(0, "book " + Files.writeString(file, text));
+
+        assertThat(runCommand(2, "book " + Files.writeString(file, text, ISO_8859_1) + " --sync --yes"))
+                .contains("not UTF-8");
+
+        assertThat(getFeed("heading").labels()).containsEntry("region", "m1");
+    }
+
+    @Test
+    void skipsNoEventOfAnotherFeedWithASharedCursor() throws Exception {
+        runSync(0, "", createRow("cursor-1"), createRow("cursor-2"), createRow("cursor-3"));
+        String option = " --cursor " + directory.resolve("events.cursor");
+
+        assertThat(runCommand(0, "events cursor-1" + option)).contains("confirmed cursor-1");
+        assertThat(runCommand(0, "events cursor-1" + option)).isEmpty();
+        assertThat(runCommand(0, "events cursor-2" + option)).contains("confirmed cursor-2");
+        assertThat(runCommand(0, "events" + option)).contains("confirmed cursor-3");
+        assertThat(runCommand(0, "events cursor-3" + option)).isEmpty();
+    }
+
+    /** The indexes are those of the primary, its extension, the backup and its extension. */
+    @ParameterizedTest
+    @CsvSource({"3, 1", "2, 3"})
+    void buysNoReleasedPartForTheRepairOfATerminatedOne(int releasedIndex, int terminatedIndex) throws Exception {
+        String id = "repair-" + releasedIndex;
+        String row = addBackup(createRow(id));
+        runSync(0, "", row);
+        runCommand(0, "extend extra " + id + " --duration 30m");
+        runCommand(0, "extend penalties " + id + " --duration 15m");
+        List<Reservation> parts = getFeed(id).reservations().stream()
+                .filter(part -> !part.requestId().endsWith("penalties"))
+                .toList();
+        getWest().release(parts.get(releasedIndex).requestId());
+        terminateReservation(parts.get(terminatedIndex));
+        List<String> expectedLegs = describeLegs(getFeed(id));
+
+        assertThat(runSync(1, "", row)).contains("would also buy");
+
+        assertThat(describeLegs(getFeed(id))).isEqualTo(expectedLegs);
+        runSync(0, " --overwrite", row);
+        assertLegs(id, "19:00", "21:00", "primary", "backup");
     }
 
     @Test

@@ -185,6 +185,20 @@ abstract class StaleViewScenarios extends ConsoleFixture {
     }
 
     @Test
+    void namesTheTerminatedFeedOfALabel() throws Exception {
+        var request = createRequest("arena", "studio", 1000).start(tomorrow).labels(Map.of("match", "reduced"));
+        reserveFeed("reduced-1", request);
+        terminateReservation(reserveFeed("reduced-2", request));
+
+        openPanel("match:reduced");
+        browser.awaitText("#details .warning", "terminated.*reduced-2");
+        openChange();
+        browser.click("#book");
+
+        browser.awaitText("#booking-result", "The feeds in this form are already booked.*terminated.*reduced-2");
+    }
+
+    @Test
     void showsATerminationAfterTheRemainderIsReleased() throws Exception {
         Reservation match =
                 reserveFeed("cut-off", createRequest("arena", "studio", 1000).start(tomorrow));
