@@ -41,7 +41,7 @@ public final class LabelOptions {
     }
 
     Stream<Feed> listFeeds(BrokerClient origin, ReservationFilter filter) {
-        return origin.listFeeds(addFirstLabel(filter)).filter(feed -> matchesLabels(feed.labels()));
+        return origin.listFeeds(addFirstLabel(filter)).filter(feed -> matchesLabels(feed.mergeLabels()));
     }
 
     /** Returns the matching feeds at every origin. Throws if there is none, or if a pending request may still add one. */

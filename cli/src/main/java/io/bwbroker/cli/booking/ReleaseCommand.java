@@ -1,6 +1,7 @@
 package io.bwbroker.cli.booking;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.bwbroker.cli.booking.ReferenceResolver.Reference;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.text.Formats;
@@ -8,6 +9,7 @@ import io.bwbroker.cli.support.text.TextTable;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.FederationClient;
+import io.bwbroker.client.Feed;
 import io.bwbroker.client.Json;
 import io.bwbroker.client.Refund;
 import io.bwbroker.client.Reservation;
@@ -33,6 +35,12 @@ public final class ReleaseCommand extends CustomerCommand {
 
     /** The feed {@code id}, or only its {@code parts} unless {@code whole}. */
     private record Target(BrokerClient origin, String id, boolean whole, List<Reservation> parts) {}
+
+    private record Result(List<Reservation> released, List<Long> creditsMicros) {
+        Result(List<Reservation> released) {
+            this(released, Lists.transform(released, part -> Objects.requireNonNullElse(part.creditMicros(), 0L)));
+        }
+    }
 
     @Parameters(paramLabel = "ID", arity = "0..1", description = REFERENCE_DESCRIPTION)
     private @Nullable String id;
@@ -101,9 +109,19 @@ public final class ReleaseCommand extends CustomerCommand {
                             .formatted(requestId, present.requestId(), present.start(), present.end()));
         }
         if (!isExtension(named)) {
+            if (onlyReservation && !present.isBooked() && isRowStartBooked(origin, named)) {
+                throw new CommandException(
+                        "nothing was released, because other reservations now carry the time of %s; `get %s` lists them"
+                                .formatted(requestId, named.feedId()));
+            }
             return present;
         }
-        if (!present.isBooked() && hasMergedExtraTime(federation, named)) {
+        if (present.isBooked() && versions.size() > 1 && startsAfterRow(named) && isIncludedInRow(origin, named)) {
+            throw new CommandException(
+                    "nothing was released, because the feed ends with its row, so %s is no extra time any more. To shorten the feed, edit the row"
+                            .formatted(requestId));
+        }
+        if ((!present.isBooked() || isShortenedWithRow(versions)) && hasMergedExtraTime(federation, named)) {
             throw new CommandException(
                     "nothing was released, because a sync has merged %s into the feed's other time. To cancel the extra time, use book --sync --overwrite"
                             .formatted(requestId));
@@ -113,6 +131,57 @@ public final class ReleaseCommand extends CustomerCommand {
                 .filter(version -> !isMadeByOrigin(version))
                 .findFirst()
                 .orElse(named);
+    }
+
+    /** Tells extra time from a backup. A replaced {@code reservation} keeps the row of that time in its labels. */
+    private static boolean startsAfterRow(Reservation reservation) {
+        return !reservation.requestId().endsWith(RowFeeds.BACKUP_SUFFIX)
+                && RowLabel.parseLabel(reservation.labels()).stream()
+                        .anyMatch(label -> !reservation.start().isBefore(label.end()));
+    }
+
+    /** Returns whether the leg of {@code reservation} has a booked part that starts with its row. */
+    private static boolean isRowStartBooked(BrokerClient origin, Reservation reservation) {
+        Feed feed = origin.getFeed(reservation.feedId()).orElseThrow();
+        return RowLabel.parseLabel(feed.mergeLabels()).stream()
+                .anyMatch(label -> listLegParts(feed, reservation).stream()
+                        .anyMatch(part -> part.start().equals(label.start())));
+    }
+
+    /**
+     * Returns whether the leg of {@code extension} has exactly its row's times, although the origin may still count some as extra time.
+     * After the origin's own release of extra time, a repetition has no effect.
+     */
+    private static boolean isIncludedInRow(BrokerClient origin, Reservation extension) {
+        Feed feed = origin.getFeed(extension.feedId()).orElseThrow();
+        List<Reservation> parts = listLegParts(feed, extension);
+        return !parts.isEmpty()
+                && !feed.changedBy().matches("release-\\d+")
+                && RowLabel.parseLabel(feed.mergeLabels()).stream()
+                        .anyMatch(label -> label.start().equals(feed.start())
+                                && label.end().equals(parts.getLast().end()));
+    }
+
+    /** Returns whether a sync has cut one of {@code versions} for a shorter row. The origin then counts too little as extra time. */
+    private static boolean isShortenedWithRow(List<Reservation> versions) {
+        return Streams.zip(
+                        versions.stream(),
+                        versions.stream().skip(1),
+                        (old, next) -> RowFeeds.isSyncRequest(next)
+                                && next.end().isBefore(old.end())
+                                && getRowDuration(next).compareTo(getRowDuration(old)) < 0)
+                .anyMatch(shortened -> shortened);
+    }
+
+    private static Duration getRowDuration(Reservation reservation) {
+        return RowLabel.parseLabel(reservation.labels())
+                .map(label -> Duration.between(label.start(), label.end()))
+                .orElse(Duration.ZERO);
+    }
+
+    /** Returns the booked reservations of {@code feed} that have the role of {@code reservation}. */
+    private static List<Reservation> listLegParts(Feed feed, Reservation reservation) {
+        return Lookups.listBookedParts(feed, "backup".equals(reservation.role()));
     }
 
     private static boolean isExtension(Reservation reservation) {
@@ -129,14 +198,14 @@ public final class ReleaseCommand extends CustomerCommand {
     private boolean hasMergedExtraTime(FederationClient federation, Reservation extension) {
         String argument = Objects.requireNonNull(id);
         String suffix = extension.requestId().replaceFirst("^" + Pattern.quote(extension.feedId()), "");
-        if (!"primary".equals(extension.role()) || !suffix.startsWith(":") || !argument.endsWith(suffix)) {
+        if (suffix.equals(RowFeeds.BACKUP_SUFFIX) || !suffix.startsWith(":") || !argument.endsWith(suffix)) {
             return false;
         }
         Reference row =
                 createResolver(federation).resolveReference(argument.substring(0, argument.length() - suffix.length()));
         return federation.getClient(row.origin()).getFeed(row.requestId()).stream()
                 .anyMatch(feed -> RowLabel.parseLabel(feed.mergeLabels()).stream()
-                        .anyMatch(label -> Lookups.listBookedParts(feed, false).stream()
+                        .anyMatch(label -> listLegParts(feed, extension).stream()
                                 .anyMatch(part -> part.start().isBefore(label.end())
                                         && part.end().isAfter(label.end()))));
     }
@@ -153,10 +222,11 @@ public final class ReleaseCommand extends CustomerCommand {
     /** One failure does not stop the other releases. */
     private void releaseTargets(FederationClient federation, List<Target> targets, PrintWriter output) {
         Queue<BrokerException> failures = new ConcurrentLinkedQueue<>();
-        List<Reservation> released = targets.stream()
+        List<Result> results = targets.stream()
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_CALLS, target -> releaseTarget(target, failures)))
-                .flatMap(List::stream)
                 .toList();
+        List<Reservation> released =
+                results.stream().flatMap(result -> result.released().stream()).toList();
         if (id != null && !failures.isEmpty()) {
             throw failures.element();
         }
@@ -168,7 +238,8 @@ public final class ReleaseCommand extends CustomerCommand {
         if (!json) {
             String currency = federation.getDirectory().currency();
             output.println("Released: " + released.size() + "; credit: "
-                    + Formats.formatTotal(released.stream().map(Reservation::creditMicros), currency));
+                    + Formats.formatTotal(
+                            results.stream().flatMap(result -> result.creditsMicros().stream()), currency));
             targets.stream()
                     .filter(target -> !target.whole())
                     .flatMap(target -> target.origin().getFeed(target.id()).stream())
@@ -186,18 +257,42 @@ public final class ReleaseCommand extends CustomerCommand {
     }
 
     /** Returns the released reservations with their credits. Releasing one again only returns its document. */
-    private static List<Reservation> releaseTarget(Target target, Queue<BrokerException> failures) {
+    private static Result releaseTarget(Target target, Queue<BrokerException> failures) {
         try {
             if (target.whole()) {
                 target.origin().releaseFeed(target.id());
+            } else if (target.parts().getFirst().replacedBy() != null) {
+                return releaseReplacedPart(target.origin(), target.parts().getFirst());
             }
-            return target.parts().stream()
+            return new Result(target.parts().stream()
                     .map(part -> target.origin().release(part.requestId()))
-                    .toList();
+                    .toList());
         } catch (BrokerException failure) {
             failures.add(failure);
-            return List.of();
+            return new Result(List.of());
         }
+    }
+
+    /** The document of {@code part} has the credit of its replacement, so only the feed shows the effect of this release. */
+    private static Result releaseReplacedPart(BrokerClient origin, Reservation part) {
+        Feed before = origin.getFeed(part.feedId()).orElseThrow();
+        origin.release(part.requestId());
+        Feed after = origin.getFeed(part.feedId()).orElseThrow();
+        List<String> keptIds = after.reservations().stream()
+                .filter(Reservation::isBooked)
+                .map(Reservation::requestId)
+                .toList();
+        List<Reservation> released = before.reservations().stream()
+                .map(Reservation::requestId)
+                .filter(requestId -> !keptIds.contains(requestId))
+                .map(requestId -> Lookups.fetchReservation(origin, requestId))
+                .toList();
+        if (!released.isEmpty()) {
+            return new Result(released, List.of(before.netMicros() - after.netMicros()));
+        }
+        // A repetition shows the earlier result, unless the successor carries the time that was kept.
+        Reservation successor = Lookups.fetchSuccessor(origin, part.requestId());
+        return new Result(successor.isBooked() ? List.of() : List.of(successor));
     }
 
     private void printRefunds(List<Target> targets, String currency, PrintWriter output) {

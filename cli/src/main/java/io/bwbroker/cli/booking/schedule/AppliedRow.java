@@ -119,6 +119,9 @@ record AppliedRow(RowLabel label) {
                 .allMatch(part -> part.replaces() == null && !RowFeeds.isSyncRequest(part));
         // A feed that a sync has booked again while on air also starts after its row.
         boolean resized = !feed.start().isAfter(feed.createdAt())
+                || (ifResized.isPositive()
+                        && ifResized.equals(history.computeBoughtExtraTime(feed))
+                        && history.isEndSetBySync(feed))
                 || (Lists.transform(parts, Reservation::end).contains(label.end())
                         && (ifMoved.isNegative()
                                 || onlyExtended

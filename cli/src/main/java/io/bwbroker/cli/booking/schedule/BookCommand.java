@@ -52,6 +52,8 @@ public final class BookCommand implements Callable<Integer> {
     /** Bounds the comparisons of one run while another client keeps changing its feeds. */
     private static final int MAX_PLAN_COUNT = 3;
 
+    private record ParsedRows(List<ScheduleRow> rows, LabelColumns labelColumns) {}
+
     /** {@code quotes} is empty unless the run has needed them. */
     private record ReviewedPlan(Schedule schedule, BookingPlan plan, List<BookingResult> quotes) {}
 
@@ -132,7 +134,8 @@ public final class BookCommand implements Callable<Integer> {
             CompletableFuture<?> origins =
                     CompletableFuture.runAsync(federation::listOrigins, Thread::startVirtualThread);
             RowErrors errors = new RowErrors();
-            List<ScheduleRow> rows = parseRows(table, federation, errors);
+            ParsedRows parsed = parseRows(table, federation, errors);
+            List<ScheduleRow> rows = parsed.rows();
             Set<String> rowIds = rows.stream().map(ScheduleRow::requestId).collect(Collectors.toSet());
             BookedFeeds booked;
             PendingRequests pending;
@@ -148,8 +151,10 @@ public final class BookCommand implements Callable<Integer> {
             }
             checkErrors(errors, booked);
             if (sync) {
-                LabelColumns.checkBookedLabels(
-                        table, booked.streamAll().filter(Lookups::isUnfinished).toList());
+                parsed.labelColumns()
+                        .checkBookedLabels(
+                                table,
+                                booked.streamAll().filter(Lookups::isUnfinished).toList());
             }
             return bookRows(rows, rowIds, federation, booked, pending);
         }
@@ -176,7 +181,7 @@ public final class BookCommand implements Callable<Integer> {
         return headingsByColumn;
     }
 
-    private List<ScheduleRow> parseRows(Table table, FederationClient federation, RowErrors errors) {
+    private ParsedRows parseRows(Table table, FederationClient federation, RowErrors errors) {
         ScheduleParser parser = new ScheduleParser(
                 table,
                 timeOptions.createParser(),
@@ -206,7 +211,7 @@ public final class BookCommand implements Callable<Integer> {
             throw new CommandException("--group-by must name a label column, but is '%s'; %s has: %s"
                     .formatted(groupHeading, file, labelColumns.getNames()));
         }
-        return labelColumns.addLabels(table, rows);
+        return new ParsedRows(labelColumns.addLabels(table, rows), labelColumns);
     }
 
     private @Nullable String getGroupLabel() {

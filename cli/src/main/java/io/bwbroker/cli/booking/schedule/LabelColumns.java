@@ -51,20 +51,21 @@ final class LabelColumns {
         }
     }
 
-    /** Throws if a column with an invalid heading or value is a label of one of {@code feeds}. A sync would take it for deleted, and remove it from all. */
-    static void checkBookedLabels(Table table, List<Feed> feeds) {
+    /** Throws if an ignored or misread column is a label of one of {@code feeds}. A sync would take it for deleted, and remove it from all. */
+    void checkBookedLabels(Table table, List<Feed> feeds) {
         List<String> headings = table.header().getRow().cells();
-        for (String heading : headings) {
+        headings.stream()
+                .filter(heading -> heading.contains("\uFFFD"))
+                .forEach(heading -> checkUndecodedHeading(heading, headings, feeds));
+        for (String heading : ignoredHeadings) {
             String name = Labels.normalizeName(heading);
-            int index = headings.indexOf(heading);
-            if (heading.contains("\uFFFD")) {
-                checkUndecodedHeading(heading, headings, feeds);
-            }
-            if (table.rows().stream().anyMatch(row -> !isValidValue(getValue(row, index)))
-                    && feeds.stream().anyMatch(feed -> feed.labels().containsKey(name))) {
-                throw new CommandException("nothing was changed, because the column of the label " + name
-                        + " has a cell of over " + MAX_VALUE_BYTES
-                        + " bytes, or text that is not UTF-8; shorten it, or save the file as CSV UTF-8 or .xlsx");
+            if (!indexesByName.containsKey(name)
+                    && feeds.stream()
+                            .anyMatch(
+                                    feed -> Labels.removeReserved(feed.labels()).containsKey(name))) {
+                throw new CommandException(
+                        "nothing was changed, because the column of the label %s follows %d other labels, or has a cell of over %d bytes or text that is not UTF-8; move the column, shorten the cell, or save the file as CSV UTF-8 or .xlsx"
+                                .formatted(name, MAX_COUNT, MAX_VALUE_BYTES));
             }
         }
     }

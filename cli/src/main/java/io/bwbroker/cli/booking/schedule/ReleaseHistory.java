@@ -1,6 +1,7 @@
 package io.bwbroker.cli.booking.schedule;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
 import io.bwbroker.cli.booking.Lookups;
 import io.bwbroker.cli.booking.RowFeeds;
 import io.bwbroker.cli.booking.RowLabel;
@@ -112,6 +113,17 @@ final class ReleaseHistory {
                         : isCancelled(part, parts) ? Duration.ZERO : Duration.between(part.start(), part.end()))
                 .filter(Duration::isPositive)
                 .reduce(Duration.ZERO, Duration::plus);
+    }
+
+    /** Returns whether a sync made the last change of the end of {@code feed}, apart from extensions. No move has then followed it. */
+    boolean isEndSetBySync(Feed feed) {
+        return Lookups.listBookedParts(feed, false).reversed().stream()
+                .flatMap(part -> Streams.findLast(Lookups.streamPredecessors(origin, part)
+                                .takeWhile(version -> version.end().equals(part.end())))
+                        .stream())
+                .filter(version -> version.replaces() != null || RowFeeds.isSyncRequest(version))
+                .limit(1)
+                .anyMatch(RowFeeds::isSyncRequest);
     }
 
     /** A move also releases an extension, but at that time it replaces one of {@code parts} with an earlier or later one. */

@@ -92,7 +92,8 @@ public final class Statement {
         Map<String, Service> servicesByFeedId = new HashMap<>();
         if (needsFeeds) {
             origin.listFeeds(ReservationFilter.ALL)
-                    .forEach(feed -> servicesByFeedId.put(feed.feedId(), new Service(feed.start(), feed.labels())));
+                    .forEach(
+                            feed -> servicesByFeedId.put(feed.feedId(), new Service(feed.start(), feed.mergeLabels())));
         }
         origin.list(ReservationFilter.ALL).forEach(reservation -> {
             Service feed = servicesByFeedId.getOrDefault(

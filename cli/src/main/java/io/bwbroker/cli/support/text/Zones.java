@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -42,10 +43,12 @@ public final class Zones {
 
     /** "Mgmt", "Sgmt" and "Segmt" abbreviate words. */
     private static final Pattern HEADING_ZONE = Pattern.compile(
-            "(?i:UTC|(?<!(?<![a-z])(?:m|s|se))GMT)(?: *[+-] *\\d[\\d:]*)?(?![A-Za-z])|(?:Africa|America|Asia|Australia|Europe|Pacific)/[\\w/]+");
+            "(?i:UTC|(?<!(?<![a-z])(?:m|s|se))GMT)(?: *[+-] *\\d[\\d:]*(?:h\\d\\d)?|(?![A-Za-z]))|(?:US|Canada|Atlantic)/[A-Z][a-z]\\w+|(?:Africa|America|Asia|Australia|Europe|Pacific)/[\\w/]+");
 
-    private static final Pattern HEADING_ABBREVIATION =
-            Pattern.compile("(?<![A-Za-z])(?:[ECMP][SD]?T|[WCE]ES?T|[BIJK]ST|A[ECW][SD]T|MES?Z|MSK)(?![A-Za-z.])");
+    private static final Pattern HEADING_ABBREVIATION = Pattern.compile(
+            "(?<![A-Za-z])(?:[ECMP][SD]?T|[WCE]ES?T|[BIJK]ST|A[ECW][SD]T|MES?Z|MSK|(?:NZ|AK|SA|[AHNG])[SD]T|(?:SG|HK|BR|PK|MY|PH|TR|WA)T|WIB)(?![A-Za-z.])");
+
+    private static final Pattern HEADING_OFFSET = Pattern.compile("(?<![\\w:])[+-]\\d\\d:\\d\\d");
 
     private Zones() {}
 
@@ -53,15 +56,18 @@ public final class Zones {
     public static @Nullable String findZoneInHeading(String heading) {
         Matcher zone = HEADING_ZONE.matcher(heading.replace(".", "").replaceAll("[\u2212\u2013]", "-"));
         // "GMT/BST" names civil time, whose offset depends on the date.
-        return zone.find() && findAbbreviationInHeading(heading) == null
-                ? zone.group().replace(" ", "")
+        return zone.find() && !HEADING_ABBREVIATION.matcher(heading).find()
+                ? zone.group().replace(" ", "").replaceFirst("(?<=\\d)h", ":")
                 : null;
     }
 
-    /** Returns a word of {@code heading} that can be a zone or something else, as ET is also extra time, or null. */
+    /** Returns a word of {@code heading} that can be a zone or something else, as ET is also extra time and -01:00 a lead time, or null. */
     public static @Nullable String findAbbreviationInHeading(String heading) {
-        Matcher abbreviation = HEADING_ABBREVIATION.matcher(heading);
-        return abbreviation.find() ? abbreviation.group() : null;
+        return Stream.of(HEADING_ABBREVIATION, HEADING_OFFSET)
+                .flatMap(pattern -> pattern.matcher(heading).results())
+                .map(MatchResult::group)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Reads {@code localTime} in the zone that {@code zoneText} names, or if that is null, in {@code defaultZone}. */

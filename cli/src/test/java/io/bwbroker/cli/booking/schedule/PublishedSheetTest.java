@@ -264,6 +264,11 @@ class PublishedSheetTest {
         "KO Asia/Tokyo, 06",
         "EST. START, 15",
         "KO WET, 15",
+        "KO UTC+2h, 13",
+        "KO GMT+10hrs, 05",
+        "KO GMT+3h00, 12",
+        "KO US/Eastern, 20",
+        "KO +02:00,",
         "KO CET,",
         "KO incl. ET,"
     })
@@ -277,6 +282,16 @@ class PublishedSheetTest {
         } else {
             assertThat(rows.getFirst().start()).isEqualTo("2028-02-19T" + expectedHour + ":00:00Z");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SGT", "HKT", "BRT", "NZST"})
+    void rejectsAnUnresolvedAbbreviationInASelectedHeading(String abbreviation) throws IOException {
+        headingsByColumn = Map.of(Column.START, "KO " + abbreviation);
+
+        assertThat(parseText(FEED_HEADER + "KO " + abbreviation + ",hours\nm1,a,b,6,2028-02-19 15:00,2"))
+                .isEmpty();
+        assertThat(errors.listMessages()).singleElement().asString().contains("zone abbreviation " + abbreviation);
     }
 
     @Test

@@ -563,6 +563,74 @@ class SyncIT extends SyncFixture {
     }
 
     @Test
+    void removesNoLabelBecauseFurtherColumnsPrecedeIt() throws Exception {
+        runSync(0, "", createRow("displaced"));
+        Path file = writeFile("season", createRow("displaced").replace(",m1", ",x".repeat(14) + ",m1"));
+        Files.writeString(file, Files.readString(file).replace(",match", ",a,b,c,d,e,f,g,h,i,j,k,l,m,n,match"));
+
+        assertThat(runCommand(2, "book " + file + " --sync --yes")).contains("the label match");
+
+        assertThat(getFeed("displaced").labels()).containsEntry("match", "m1");
+    }
+
+    @Test
+    void selectsAFeedByARetainedLabel() throws Exception {
+        runSync(0, " --schedule retaining", createRow("retained"));
+        getWest().reviseFeed("retained", "labels", FeedRevision.EMPTY.withLabels(Map.of()));
+
+        assertThat(runCommand(0, "statement --group-by book.schedule")).contains("retaining");
+        runCommand(0, "release --label book.schedule:retaining");
+
+        assertThat(listFeeds("retained")).isEmpty();
+    }
+
+    @Test
+    void keepsExtraTimeAfterADelayAndALaterStart() throws Exception {
+        runSync(0, "", createRow("later"));
+        runCommand(0, "extend extra later --duration 30m");
+        runSync(0, "", createRow("later", "20:00", "22:00"));
+        getWest()
+                .reviseFeed(
+                        "later",
+                        "start",
+                        FeedRevision.EMPTY.withStart(getTime("20:15")).withEnd(getTime("22:30")));
+
+        runSync(0, "", createRow("later", "18:00", "20:00"));
+
+        assertLegs("later", "18:00", "20:30", "primary");
+    }
+
+    @Test
+    void printsTheCreditOfTheReplacementOfAnExtension() throws Exception {
+        runSync(0, "", createRow("credited"));
+        runCommand(0, "extend extra credited --duration 30m");
+        getWest().reviseFeed("credited", "reduce", FeedRevision.EMPTY.withMbps(2000));
+
+        for (int count = 0; count < 2; count++) {
+            assertThat(runCommand(0, "release credited:extra")).contains("Released: 1; credit: 2.00 EUR");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "cut, west-1, 19:00, 20:45, '', cut:extra",
+        "overwritten, west-1, 19:00, 23:00, ' --overwrite', overwritten:extra",
+        "carried, east-1, 19:00, 21:00, '', carried:backup:extra",
+        "postponed, west-1, 21:10, 23:10, '', postponed --reservation"
+    })
+    void rejectsTheReleaseOfAPartWhoseTimeASyncHasReassigned(
+            String id, String source, String start, String end, String options, String arguments) throws Exception {
+        runSync(0, "", addBackup(createRow(id)));
+        runCommand(0, "extend extra " + id + " --duration 30m");
+        runSync(0, options, addBackup(createRow(id, start, end)).replace("west-1", source));
+        List<String> expectedLegs = describeLegs(getFeed(id));
+
+        assertThat(runCommand(2, "release " + arguments)).contains("nothing was released");
+
+        assertThat(describeLegs(getFeed(id))).isEqualTo(expectedLegs);
+    }
+
+    @Test
     void booksAGroupWhoseLabelsLeaveNoRoomForTheAppliedRows() throws Exception {
         Path file = writeFile(
                 "season",

@@ -1,0 +1,9 @@
+# cli-57: a 15th column made a sync remove a label from every feed
+
+**Found by** a model tester of the clients.
+
+**Cause.** The check of cli-47 covered only columns that are ignored for an invalid value.
+
+**Fix.** It covers every ignored column.
+
+**Test.** `SyncIT.removesNoLabelBecauseFurtherColumnsPrecedeIt`.
