@@ -6,6 +6,9 @@
 
 **Fix.** A released reservation whose labels came from a row has only the feed's labels. A first fix applied that to all, and so dropped a backup's own label, as a model reviewer found.
 
-**Open.** Without a schedule, a label that a revision has removed looks like a reservation's own, and is still billed.
+Without a schedule, the labels with which the first reservation was released count as the feed's former ones, and so as no reservation's own.
 
-**Test.** `SyncIT.billsNothingUnderARemovedLabel`, which failed before.
+**Open.** If the first reservation stays booked, a revision overwrites its labels, and no document shows that the feed had the removed one. It looks like a
+released backup's own, and is still billed. The origin would have to store the removed names, which adds to the size limits of groups and deposits. That was not tried.
+
+**Test.** `SyncIT.billsNothingUnderARemovedLabel`, which failed before, and `billsNoReplacedReservationUnderARemovedLabel`.

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -95,17 +96,35 @@ public final class Statement {
                     .forEach(
                             feed -> servicesByFeedId.put(feed.feedId(), new Service(feed.start(), feed.mergeLabels())));
         }
-        origin.list(ReservationFilter.ALL).forEach(reservation -> {
+        Map<String, Map<String, String>> firstLabelsByFeedId = new HashMap<>();
+        Consumer<Reservation> consumer = reservation -> {
             Service feed = servicesByFeedId.getOrDefault(
                     reservation.feedId(), new Service(reservation.start(), reservation.labels()));
             // A sync does not replace the labels of a released reservation.
             boolean outdated = !reservation.isBooked() && reservation.labels().containsKey(RowLabel.NAME);
             Map<String, String> labels = new HashMap<>(outdated ? Map.of() : reservation.labels());
+            firstLabelsByFeedId.getOrDefault(reservation.feedId(), Map.of()).forEach(labels::remove);
             labels.putAll(feed.labels());
             if (labelFilter == null || labelFilter.test(labels)) {
                 addReservation(reservation, new Service(feed.start(), labels));
             }
+        };
+        // A label of the first reservation was the feed's, and so is no other's own. The listing may have that one
+        // last.
+        List<Reservation> deferred = new ArrayList<>();
+        origin.list(ReservationFilter.ALL).forEach(reservation -> {
+            Service feed = servicesByFeedId.get(reservation.feedId());
+            if (feed == null
+                    || feed.labels().keySet().containsAll(reservation.labels().keySet())) {
+                consumer.accept(reservation);
+                return;
+            }
+            deferred.add(reservation);
+            if (reservation.requestId().equals(reservation.feedId())) {
+                firstLabelsByFeedId.put(reservation.feedId(), reservation.labels());
+            }
         });
+        deferred.forEach(consumer);
     }
 
     private synchronized void addReservation(Reservation reservation, Service service) {

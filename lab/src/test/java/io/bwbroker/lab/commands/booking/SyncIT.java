@@ -709,6 +709,22 @@ class SyncIT extends SyncFixture {
     }
 
     @Test
+    void billsNoReplacedReservationUnderARemovedLabel() {
+        getWest()
+                .reserve("relabelled", createRequest(Map.of("client", "former")).build());
+        getWest().reviseFeed("relabelled", "protect", FeedRevision.EMPTY.withBackup(true));
+        assertThat(runCommand(0, "statement --group-by client")).contains("former");
+
+        getWest()
+                .reviseFeed(
+                        "relabelled",
+                        "reduce",
+                        FeedRevision.EMPTY.withMbps(2000).withLabels(Map.of()));
+
+        assertThat(runCommand(0, "statement --group-by client")).doesNotContain("former");
+    }
+
+    @Test
     void billsNothingUnderARemovedLabel() throws Exception {
         String row = createRow("unlabelled");
         runSync(0, "", addBackup(row).replace(",m1", ",removed-match"));
