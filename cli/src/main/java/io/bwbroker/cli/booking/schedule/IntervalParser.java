@@ -254,8 +254,9 @@ final class IntervalParser {
                 .stripTrailingZeros();
         BigDecimal unitSeconds = BigDecimal.valueOf(parseDuration("1", unit).toSeconds());
         return BigDecimal.valueOf(duration.toSeconds())
-                .divide(unitSeconds, number.scale(), RoundingMode.HALF_UP)
-                .equals(number);
+                        .divide(unitSeconds, number.scale(), RoundingMode.HALF_UP)
+                        .compareTo(number)
+                == 0;
     }
 
     /** Returns h, m or s, or the empty string if {@code heading} names no unit of time. */
