@@ -97,11 +97,12 @@ public final class DisruptionRecorder {
     private boolean shortensOutageOfReroute(ByteString key, Reservation reservation, Disruption outage) {
         ByteString changeKey = state.findUndecidedChange(key);
         Reservation change = changeKey == null ? null : state.findOpenReservation(changeKey);
-        return change != null
-                && change.getRequest().getReroute()
-                && reservation.getDisruptionsList().stream()
-                        .anyMatch(
-                                known -> Disruptions.hasSameCause(known, outage) && outage.getEndS() < known.getEndS());
+        return change != null && change.getRequest().getReroute() && shortensOutage(reservation, outage);
+    }
+
+    private static boolean shortensOutage(Reservation reservation, Disruption outage) {
+        return reservation.getDisruptionsList().stream()
+                .anyMatch(known -> Disruptions.hasSameCause(known, outage) && outage.getEndS() < known.getEndS());
     }
 
     /** Returns whether the request of {@code local} has no outcome yet. */
@@ -117,8 +118,9 @@ public final class DisruptionRecorder {
                 new OutageList(reservation.getDisruptionsList(), reservation.getStartS(), reservation.getEndS());
         boolean isNew = !known.containsOutage(outage);
         if (reservation.getPhase() != Reservation.Phase.CONFIRMED) {
-            // The owner keeps a withdrawn outage until the answer, and so can still add it to the RELEASE.
-            return reservation.getPhase() != Reservation.Phase.RELEASING || !isNew;
+            // The owner keeps a withdrawn outage until the answer, and so can still add or end it in the RELEASE.
+            return reservation.getPhase() != Reservation.Phase.RELEASING
+                    || !(isNew || (Disruptions.acceptsWithdrawals(reservation) && shortensOutage(reservation, outage)));
         }
         List<Disruption> disruptions = known.applyNotice(outage, clockGuard.getPastEndS());
         if (disruptions == null || disruptions.equals(known.outages())) {

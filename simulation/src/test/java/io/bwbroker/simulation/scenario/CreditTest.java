@@ -227,6 +227,23 @@ class CreditTest {
     }
 
     @Test
+    void withdrawalThatMeetsAStalledReleaseEndsTheCreditedTime() {
+        Reservation feed = scenario.reserve("feed", scenario.createRequest(-600));
+        scenario.declareOutage("d3", "cut", "d3-destination", feed.getStartS(), feed.getEndS());
+        base.dropSignals("d1", "d0", Signal.Type.DISRUPTED);
+        long repairS = scenario.getNowS();
+        scenario.withdrawOutage("d3", "cut");
+        base.runForMs(30_000);
+        base.dropSignals("d0", "d1", Signal.Type.RELEASE);
+        scenario.startRelease("feed");
+        base.runForMs(10_000);
+
+        deliverAllSignals();
+
+        assertDeliveredTime("feed", scenario.getReservation("feed").getReleasedAtS() - repairS);
+    }
+
+    @Test
     void releaseCollectsTheTerminationWhoseNoticeItOvertakes() {
         scenario.reserve("feed", scenario.createRequest(600));
         base.dropSignals("d1", "d0", Signal.Type.DISRUPTED);
