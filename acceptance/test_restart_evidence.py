@@ -1,10 +1,8 @@
 """When a restarted, rolled-back or restored domain may trust its data."""
 
 import shutil
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
 from pathlib import Path
-from signal import SIGKILL, SIGSTOP
+from signal import SIGKILL
 
 from acceptance import test_data_loss
 from acceptance.cluster import pause_nodes, signal_nodes, start_processes
@@ -43,29 +41,6 @@ class RestartEvidenceTest(test_data_loss.DataLossTestCase):
         start_processes(self.cluster.list_nodes("c"))
         self.assertEqual(self.put_until_final("final", source="small-a").body, confirmed.body)
         self.assertEqual(self.put_until_final("other", source="small-a", destination="site-d").status, 409)
-
-    def test_rolled_back_origin_commits_no_attempt_that_it_had_aborted(self) -> None:
-        transit = self.cluster.domains["b"]
-        origin_nodes, transit_nodes = self.cluster.list_nodes("a"), self.cluster.list_nodes("b")
-        with ThreadPoolExecutor() as executor, ExitStack() as last_pause:
-            last_pause.enter_context(pause_nodes(self.cluster.list_nodes("c")))
-            call = executor.submit(self.put_until_final, "final")
-            wait_until("b has a hold", lambda: transit.read_listing("holds"))
-            with pause_nodes(origin_nodes):
-                signal_nodes(transit_nodes, SIGSTOP)
-                last_pause.close()
-                # The listing gives c the time to read the HOLD, before the end of b resets that connection.
-                self.cluster.domains["c"].read_listing("holds")
-                shutil.copytree(origin_nodes[0].data_directory, self.cluster.work_directory / "old")
-                signal_nodes(transit_nodes, SIGKILL)
-            self.assertEqual(call.result().status, 409)
-        with self.stop_domains("d"):
-            self.roll_origin_back()
-            start_processes(transit_nodes)
-            wait_until("b has no hold", lambda: not transit.read_listing("holds"), 30)
-            self.assertEqual(transit.read_listing("charges"), [])
-
-        self.assertEqual(self.put_until_final("final").status, 409)
 
 
 class LostConfigurationTest(test_data_loss.DataLossTestCase):

@@ -1,4 +1,4 @@
-# recovery-26: a waiting, rolled-back origin committed a refused request
+# recovery-26: a waiting, rolled-back origin committed a refused request (open)
 
 **Found by** a model's reading of the fix of recovery-3. A model fixer reproduced it in the simulation and on nodes.
 
@@ -7,16 +7,14 @@ The first hop returns and vouches, since it saw nothing later. The origin commit
 
 **Cause.** Holds are settled before the gate opens, and rule 8 decides an inherited attempt on its votes alone.
 
-**Fix.** Behind a closed gate, `RecoverySignalFilter` answers the votes with a trace. The origin commits only if a domain of the path has. After the first 3 s it aborts any other attempt,
-and the request stays undecided until the gate opens or a recovery returns its outcome. A gate that opens within those 3 s leaves the decision to the votes, as before.
+**Attempt, undone.** Behind a closed gate, `RecoverySignalFilter` answered the votes with a trace. The origin committed only if a domain of the path had, and aborted any other attempt after 3 s.
+The argument was that a trace follows, on every hop, any `COMMIT` that an earlier leader has sent. It fixed the symptom, also on nodes.
 
-**Why the abort is safe.** A domain has one session with each neighbour, to the leader with the highest term. So the trace follows, on every hop, any `COMMIT` that an earlier leader has sent.
-A restored origin relies on the same order.
+But it also aborts after an ordinary restart with intact disks, when the earlier leader has sent a `COMMIT` that was lost. Seeds 2270 and 5015 of
+`abstractBackendFinishesAroundADeadCarrier` failed the invariant that such an attempt is never aborted. Safety would then rest on the order of sessions alone, and the simulation and the models
+assume that a signal can be late. That invariant was kept, and the fix undone.
 
-**Options.** Keeping the hold until the gate opens is simpler, but keeps it for as long as an unrelated carrier is dead.
+**Options left.** Keeping the hold until the gate opens is safe. It breaks the third promise after every power failure beside a dead carrier, which is likelier than this bug's three faults.
+Aborting only after a round that has fenced the whole path against `COMMIT` needs a new signal.
 
-**Cost.** After a full restart beside a dead neighbour, an undecided request is negotiated again after the wait, and may then be refused. Its holds end up to 4 s later than before.
-A domain on `92ab653` answers no trace, so a hold through it lasts until the gate opens.
-
-**Tests.** `RestartEvidenceTest.waitingDomainCommitsNoAttemptThatItsLostStateHasAborted` and `waitingDomainCommitsAttemptThatItsPathHasCommitted`.
-On nodes, `test_rolled_back_origin_commits_no_attempt_that_it_had_aborted` in `acceptance/test_restart_evidence.py`.
+**Test.** `RestartEvidenceTest.expectedFailureWaitingDomainCommitsAttemptThatItsLostStateHasAborted`. The commit that added this file has a test on nodes.

@@ -17,7 +17,6 @@ import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.ReleaseReceipt;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
-import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -37,15 +36,6 @@ public record ReservationRebuilder(Coordinator coordinator) {
         Reservation reservation = findReservation(local, requestId);
         return (reservation == null || reservation.getPhase() == Reservation.Phase.UNDECIDED)
                 && coordinator.findOperation(createKey(local, requestId)) == null;
-    }
-
-    /** Aborts the inherited attempt {@code local}, unless it is decided. Its request is negotiated again once the domain admits. */
-    public void abortInheritedAttempt(LocalAttempt local) {
-        Transaction.Member member =
-                coordinator.findMember(createKey(local, local.attempt().getRequestId()));
-        if (member != null) {
-            member.onSignal(Signal.newBuilder().setType(Signal.Type.REFUSED).build());
-        }
     }
 
     /** Returns why the reservation cannot be written yet, or null. A backup needs its primary only if {@code awaitsPrimary}. */

@@ -12,7 +12,6 @@ import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Signal;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,9 +36,6 @@ final class RecoverySignalFilter implements SignalFilter {
     private final Participant participant;
     private final RecoveredGroups groups;
     private final Map<String, Long> firstInquiryTimesMs = new HashMap<>();
-
-    /** The inherited attempts of this origin that a trace has found committed while the gate was closed. */
-    private final Set<ByteString> committedAttempts = new HashSet<>();
 
     RecoverySignalFilter(
             BorderRecords records,
@@ -75,8 +71,7 @@ final class RecoverySignalFilter implements SignalFilter {
             case COMMIT -> active ? releases.awaitReplacedRelease(local) : interceptCommit(local, signal.toMessage());
             case INQUIRE -> local.isOrigin() && !active && interceptPresumption(local);
             case RECOVER -> !local.isOrigin() && !active && interceptPresumption(local);
-            case HELD -> active ? interceptInheritedVote(local) : interceptVote(local, signal.toMessage());
-            case REFUSED -> !active && interceptVote(local, signal.toMessage());
+            case HELD, REFUSED -> !active && interceptVote(local, signal.toMessage());
             // The scan may bring the time at which the lost state has released, or a replacement that adds to the
             // credit.
             case RELEASE ->
@@ -140,30 +135,8 @@ final class RecoverySignalFilter implements SignalFilter {
                 || (local.isOrigin() && local.attempt().getTerm() > log.getTerm());
     }
 
-    /**
-     * A rollback may have lost the abort of an inherited attempt, and another outcome of its request. So behind a closed gate, the votes
-     * decide it only if a trace shows that its {@code COMMIT} was sent.
-     */
-    private boolean interceptInheritedVote(LocalAttempt local) {
-        boolean intercepted = isInheritedBehindGate(local) && !committedAttempts.contains(local.key());
-        if (intercepted) {
-            tracer.startTrace(local);
-        }
-        return intercepted;
-    }
-
-    /** No attempt starts while the gate is closed, so every hold of the origin is then inherited. */
-    private boolean isInheritedBehindGate(LocalAttempt local) {
-        return calls.getGate().isClosed() && local.isOrigin() && participant.findHold(local) != null;
-    }
-
     void onUncommittedAttempt(LocalAttempt local, ByteString originReceipt) {
-        if (isInheritedBehindGate(local)) {
-            // The gate usually opens during the first traces, and the votes then decide the attempt.
-            if (!isEarlyInquiry(local.getDownstreamDomain()) && !committedAttempts.contains(local.key())) {
-                adopter.reservations().abortInheritedAttempt(local);
-            }
-        } else if (local.isOrigin()) {
+        if (local.isOrigin()) {
             CommitReceipt receipt = calls.getGate().isClosed() || recovery.isPending(local.getDownstreamDomain())
                     ? records.sealer().openHold(local.key(), originReceipt)
                     : null;
@@ -211,13 +184,7 @@ final class RecoverySignalFilter implements SignalFilter {
         if (record == null || !neighbourId.equals(record.local().getDownstreamDomain())) {
             return;
         }
-        if (isInheritedBehindGate(record.local())
-                && !record.isReleased()
-                && !record.receipt().hasGroup()) {
-            if (committedAttempts.add(record.local().key())) {
-                participant.sendFromOrigin(record.local(), Signal.Type.RECOVER);
-            }
-        } else if (record.local().isOrigin() || participant.findHold(record.local()) == null) {
+        if (record.local().isOrigin() || participant.findHold(record.local()) == null) {
             detector.examineRecord(neighbourId, record);
         } else {
             adopter.adoptRecord(record, recovery.listUnscannedNeighbours(), /* standsAlone= */ false);
