@@ -251,12 +251,13 @@ public final class NoticeSender {
         }
     }
 
+    /** The origin ignores a notice until its feeds are migrated, because it would deposit the settings of an incomplete feed. */
     void relayNotice(LocalAttempt local, Disruption disruption) {
         if (!local.isOrigin()) {
             environment.sendSignal(
                     local.getUpstreamDomain(),
                     createSignal(Signal.Type.DISRUPTED, local, disruption).build());
-        } else if (recording.getAsBoolean()) {
+        } else if (recording.getAsBoolean() && state.getHeaderView().getFeedsReplayed()) {
             // An earlier release drops both flags, and ignores the answer only because its end differs from the
             // notice's.
             Runnable onDeferred = () -> relayAnswer(
