@@ -1,24 +1,26 @@
-"""Upgrades a federation from an earlier release under load. CI omits it, since it needs a build of that release.
+"""Upgrades a federation from an earlier release under load. scripts/check-upgrade builds those releases and runs it.
 
     OLD_LAUNCHER=CHECKOUT/bwbroker scripts/check-acceptance acceptance.rolling_upgrade
 """
 
 import os
 from signal import SIGKILL, SIGTERM, Signals
+from typing import ClassVar
 from unittest import mock
 
 from acceptance import test_change_faults
 from acceptance.case import FaultTestCase
 from acceptance.cluster import Node, run_command, signal_nodes
 from acceptance.disruption_promises import find_disruption_violations
-from acceptance.disruption_workload import DisruptionWorkload
+from acceptance.disruption_workload import DisruptionWorkload, IsolatedDisruptionWorkload
 from acceptance.feed_workload import EXPENSIVE_ROUTE
 from acceptance.times import wait_until
+from acceptance.topologies import create_topology
 
 
 class RollingUpgradeTest(FaultTestCase):
     topology = test_change_faults.TOPOLOGY
-    workload_class = DisruptionWorkload
+    workload_class: ClassVar[type[DisruptionWorkload]] = IsolatedDisruptionWorkload
     workload: DisruptionWorkload
 
     def setUp(self) -> None:
@@ -34,10 +36,12 @@ class RollingUpgradeTest(FaultTestCase):
         self.workload.wait_for_confirmations(40)
 
     def assert_consistent_records(self) -> None:
+        self.cluster.keep_directory = True
         self.assertEqual(find_disruption_violations(self.cluster.record, self.workload.complete_feeds())[:5], [])
         for command in ("audit", "reconcile"):
             result = self.cluster.run_command(command)
             self.assertEqual(result.returncode, 0, result.stdout)
+        self.cluster.keep_directory = False
 
     def test_leaders_last_and_carriers_in_turn(self) -> None:
         with self.run_workload():
@@ -69,3 +73,20 @@ class RollingUpgradeTest(FaultTestCase):
             wait_until("both old nodes stop", lambda: not leader.find_pid() and not outdated.find_pid())
             self.upgrade_nodes([])
         self.assert_consistent_records()
+
+
+class RacingDisruptionUpgradeTest(RollingUpgradeTest):
+    """Outages and terminations race with the clients' changes.
+
+    Beside an earlier release, the order in each domain decides whether it credits its setup fee, and no listing shows
+    that order. Without setup fees, both orders have the same credit.
+    """
+
+    topology = create_topology(
+        [
+            domain | {"pricing": domain["pricing"] | {"setup_fee_micros": 0}}
+            for domain in RollingUpgradeTest.topology.domains
+        ],
+        RollingUpgradeTest.topology.links,
+    )
+    workload_class = DisruptionWorkload

@@ -16,3 +16,5 @@ neighbours, with the existing `commit_query` and `trace`, and adopts its release
 
 **Tests.** `RecoveryProgressTest.holdBeyondRestoredTransitDomainsWaitsForNoScan`. `RandomRollbackTest` now checks the holds 10 s after the last fault, and the chaos scenarios from the restored domain's election.
 `RecoveryChecker` read the ledgers a second apart, and so reported a reroute that began in between as lost. It now reads them at one instant.
+
+**Still open** beside an upstream neighbour on an earlier release, which answers no query for one record: `known-bugs/upgrade/hold_waits_for_scan_of_old_neighbour.py`.

@@ -8,6 +8,7 @@
 
 **Fix.** `LegacyDescriptors` accepts a CA that was issued after all the trusted ones. For the other direction, the changelog has a step that removes the field.
 
-**Cost and limits.** That step is manual.
+**Cost and limits.** That step is manual, and a full restart beside 92ab653 needs `carrier resume`, since that release sends no evidence.
+`known-bugs/upgrade/old_neighbour_rejects_descriptor.py` and `restart_waits_for_old_neighbour.py` show both.
 
 **Test.** `DescriptorWithoutSerialTest`.

@@ -416,7 +416,13 @@ public final class CustomerHandler {
     }
 
     private void loadPresentVersion(Reservation reservation, PendingCall<?> call, Runnable handler) {
-        if (!reservation.getReplacedBy().isEmpty()) {
+        // A release deposits the intent in the feed's row, which the migration may have yet to repair.
+        if (!reservation.getReplacedBy().isEmpty()
+                || (!coordinator.getFeeds().isIndexed()
+                        && coordinator
+                                        .getFeeds()
+                                        .findRow(reservation.getCustomer(), Reservations.getFeedId(reservation))
+                                != null)) {
             coordinator.getFeeds().checkIndexed();
         }
         coordinator

@@ -5,6 +5,7 @@ import static io.bwbroker.simulation.scenario.DepositScenario.createRequest;
 import static io.bwbroker.simulation.scenario.FeedScenario.START_S;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.proto.Feed;
@@ -14,11 +15,12 @@ import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Termination;
+import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Notices that reach a feed before the migration has repaired it. A restore of the earlier backup must repair it again. */
+/** Notices and releases that reach a feed before the migration has repaired it. A restore of the earlier backup must repair it again. */
 class FeedMigrationTest {
     private final DepositScenario deposits = new DepositScenario();
     private final RollbackScenario scenario = deposits.scenario;
@@ -67,6 +69,20 @@ class FeedMigrationTest {
                 (broker, callback) -> broker.terminate("operator", "d0/" + CUSTOMER + "/feed", "unpaid", callback));
 
         assertRestoreKeepsExtraTime();
+    }
+
+    @Test
+    void releaseWaitsForTheRepair() {
+        scenario.start("d0");
+        scenario.runForMs(5);
+
+        ClientCall<Reservation> release =
+                deposits.callBroker("d0", (broker, callback) -> broker.release(CUSTOMER, "feed", callback));
+
+        assertThat(release.getReply()).isInstanceOfSatisfying(Reply.Failure.class, failure -> {
+            assertThat(failure.kind()).isEqualTo(Reply.Kind.UNAVAILABLE);
+            assertThat(failure.detail()).contains("after an upgrade");
+        });
     }
 
     private void declareOutage() {
