@@ -3,7 +3,6 @@
 **Found by** a model tester of the operator's tools.
 
 **Symptom.** A transit domain adds a border after its backup. It is restored together with the next domain, which sees it as `recovered` and sells the capacity of a reservation across the lost border again.
-In a second find, the origin applied a replacement before the reservation beyond the lost border had returned, and its released feed became `scheduled`.
 
 **Cause.** The recovery knew only the neighbours of the restored directory.
 

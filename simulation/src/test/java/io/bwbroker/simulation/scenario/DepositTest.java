@@ -9,10 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.config.DescriptorSerials;
 import io.bwbroker.core.model.feed.FeedSettings;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DepositChunk;
+import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedIntent;
@@ -346,6 +348,35 @@ class DepositTest {
         assertThat(deposits.releaseFeed("feed").getValue().getFeed().getReleased())
                 .isTrue();
         assertThat(scenario.getCounts("b").getCreditCount()).isOne();
+    }
+
+    /** The backup lacks the border with a, and the operator imports it only after a forced resume. */
+    @Test
+    void feedStaysReleasedAlthoughItsReplacedReservationReturnsLast() {
+        DomainConfig config = scenario.federation
+                .getDomain("a")
+                .getLeader()
+                .getBroker()
+                .getLocalView()
+                .getConfig();
+        ConfigChange.Builder descriptorImport = ConfigChange.newBuilder()
+                .setPutDescriptor(DescriptorSerials.exportDescriptor("a", config.getDirectory()));
+        scenario.changeConfig("d0", ConfigChange.newBuilder().setRemoveDescriptor("a"));
+        Snapshot backup = scenario.createSnapshot("d0");
+        scenario.changeConfig("d0", descriptorImport);
+        deposits.reserve("feed", createRequest("a", 1_000));
+        deposits.reserve(
+                "moved",
+                ReservationRequest.newBuilder().setReplaces("feed").setDestination(FederationSpec.getDestination("b")));
+        scenario.await(scenario.checker.release("d0", "moved")).getValue();
+        scenario.stop("a");
+        restoreOriginWithForce(backup);
+
+        scenario.changeConfig("d0", descriptorImport);
+        scenario.start("a");
+        scenario.finish();
+
+        assertThat(deposits.getFeed("feed").feed().getReleased()).isTrue();
     }
 
     @Test

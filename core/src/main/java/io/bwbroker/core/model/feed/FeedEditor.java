@@ -157,6 +157,10 @@ public final class FeedEditor {
         putReservation(released);
         FeedState state = getState();
         if (Reservations.isSettled(released) || !released.getReplacedBy().isEmpty()) {
+            // A recovery may have added it, which clears the flag, after the release of the feed's last reservation.
+            if (initialState.feed().getReleased() && state.listBooked().isEmpty()) {
+                feed.setReleased(true);
+            }
             return this;
         }
         if (Reservations.isPrimary(released)
