@@ -14,4 +14,9 @@ with that, so no false `restored` comes in between.
 **Cost.** D5 now reads "no load is added". `DomainModel` and `check_outages` verify that instant by instant, in place of "no hold". If the notice is lost, or the
 origin's leader changes, or a transaction has over 256 notices, the feed is `ok` until the repetition, and `restored` precedes `impaired`.
 
+**A regression of that fix.** A model tester found that a group or revision could book a new backup or feed on the failed link, with the load that a sibling frees, although a
+working route had capacity. `Admitter` now ignores a sibling's replaced load if both overlap an outage. Excluding the link at the origin would miss access links and a late notice.
+
+**Still open.** A `DELETE` that splits a reservation buys its later part without `replaces`, so an outage there still gives 503. The owner cannot tell that part from a new feed.
+
 **Test.** `OutageReplacementTest`.

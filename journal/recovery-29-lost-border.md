@@ -17,3 +17,6 @@
 **Changed script.** The tester's script waits for `awaiting_resume` before it repeats `add-link`, which is now `recovering`.
 
 **Tests.** `RestartEvidenceTest.domainThatLacksLostBorderDoesNotVouch`, and `test_recovery_waits_for_lost_border_and_lost_owner_of_link` in `acceptance/test_data_loss.py`.
+
+A model tester of this fix found a cost. An outdated position can list a neighbour whose border was opened and closed after the backup, and the domain then waits for it until `--force`.
+That was kept, since such a neighbour may have records.

@@ -20,6 +20,7 @@ import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Overlap;
 import io.bwbroker.proto.PriceScope;
 import io.bwbroker.proto.Refusal;
@@ -107,11 +108,7 @@ record Admitter(
 
     /** Returns {@code QUEUED} or {@code BUSY} for an attempt that only holds are in the way of. */
     Signal createContentionSignal(Signal.Type type, LocalAttempt local) {
-        Allocation allocation = local.createAllocation()
-                .addAllLinks(Stream.of(local.getIngress(), local.getEgress())
-                        .filter(state.getLinks().getCalendars()::containsKey)
-                        .toList())
-                .build();
+        Allocation allocation = createOwnAllocation(local);
         Signal.Builder signal = SignalSender.createSignal(type, local);
         allocation.getLinksList().stream()
                 .filter(linkId -> !state.getLinks().hasFreeCapacityOnLink(linkId, allocation, List.of()))
@@ -122,6 +119,14 @@ record Admitter(
                 .setMayWait(local.context().hasSiblings()
                         && (!(evaluateAttempt(local) instanceof Verdict.Admissible admissible)
                                 || new GroupContention(state, local, admissible).mayWait()))
+                .build();
+    }
+
+    private Allocation createOwnAllocation(LocalAttempt local) {
+        return local.createAllocation()
+                .addAllLinks(Stream.of(local.getIngress(), local.getEgress())
+                        .filter(state.getLinks().getCalendars()::containsKey)
+                        .toList())
                 .build();
     }
 
@@ -163,14 +168,24 @@ record Admitter(
                 verdict.overlaps());
     }
 
-    /** Returns the allocations whose load counts as free for {@code local}, each once, and {@code replaced} first. */
+    /**
+     * Returns the allocations whose load counts as free for {@code local}, each once, and {@code replaced} first. During an outage a
+     * replacement may keep its own load, but what a sibling frees is not sold again.
+     */
     private List<Hold> listReplacedHolds(LocalAttempt local, @Nullable AttemptRecord replaced) {
+        Allocation allocation = createOwnAllocation(local);
+        List<Outage> outages = state.getConfig().getMessage().getOutagesList().stream()
+                .filter(outage -> !outage.hasWithdrawnAtS() && Disruptions.isAffected(allocation, outage))
+                .toList();
         return Stream.concat(
                         Stream.ofNullable(replaced),
                         local.context().getSiblings().getReplacedAllocationsList().stream()
                                 .flatMap(replacedAllocation ->
                                         Stream.ofNullable(ReplacementProofs.findAttemptRecordReplacedBySibling(
-                                                local, replacedAllocation, log::findAttemptRecord, signer))))
+                                                local, replacedAllocation, log::findAttemptRecord, signer)))
+                                .filter(attemptRecord -> outages.stream()
+                                        .noneMatch(outage -> Disruptions.isAffected(
+                                                attemptRecord.getHold().getAllocation(), outage))))
                 .filter(attemptRecord -> !attemptRecord.getAllocationFreed())
                 .map(AttemptRecord::getHold)
                 .distinct()

@@ -10,6 +10,7 @@ import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
 import java.util.Comparator;
@@ -30,12 +31,13 @@ record WrittenOffCommits(DomainState state, LeaderLog log, SignalSender sender) 
             return false;
         }
         if (!attemptRecord.hasHold()) {
-            if (!attemptRecord.getRefusal().getDomain().equals(local.getDomain())) {
+            Refusal refusal = attemptRecord.getRefusal();
+            if (Disruptions.isWriteOff(refusal)) {
+                sendNotice(local, describeAbortedHold(local, refusal.getDomain()));
+            } else if (!refusal.getDomain().equals(local.getDomain())) {
                 sendNotice(
                         local,
                         createWriteOff(local, local.getDownstreamDomain(), "a downstream domain has changed its vote"));
-            } else if (Disruptions.isWriteOff(attemptRecord.getRefusal())) {
-                sendNotice(local, describeAbortedHold(local));
             }
             return true;
         }
@@ -86,12 +88,19 @@ record WrittenOffCommits(DomainState state, LeaderLog log, SignalSender sender) 
                 && !attemptRecord.getExtraCreditsMicrosList().contains(Limits.MAX_PRICE_MICROS);
     }
 
-    private Disruption describeAbortedHold(LocalAttempt local) {
+    /** {@code domainId} has aborted its hold. It is this domain, or a downstream one whose refusal this domain has relayed. */
+    private Disruption describeAbortedHold(LocalAttempt local, String domainId) {
+        List<String> domainIds = local.attempt().getDomainsList();
+        String upstreamId = domainId.equals(local.getDomain())
+                ? local.getUpstreamDomain()
+                : domainIds.get(domainIds.indexOf(domainId) - 1);
         Termination termination = log.findTermination(local.getReservationId());
         return termination != null && Disruptions.isWriteOff(termination.getDisruption())
                 ? Disruptions.markUnconfirmed(
                         termination.getDisruption(), local.attempt().getStartS())
-                : createWriteOff(local, local.getUpstreamDomain(), "a write-off has aborted the hold");
+                : createWriteOff(local, upstreamId, "a write-off has aborted the hold").toBuilder()
+                        .setDomain(domainId)
+                        .build();
     }
 
     private static Disruption createWriteOff(LocalAttempt local, String neighbourId, String reason) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
@@ -68,6 +69,9 @@ class ChangedVoteTest {
         assertThat(ended.getPhase()).isEqualTo(Reservation.Phase.RELEASED);
         assertThat(ended.getNeverConfirmed()).isTrue();
         assertThat(Reservations.getNetMicros(ended)).isZero();
+        assertThat(ended.getDisruptionsList())
+                .extracting(Disruption::getDomain)
+                .containsExactly(claimsWriteOff ? "d3" : "d1");
         for (String domainId : WriteOffScenario.CHAIN) {
             assertThat(chain.getHistory(domainId).listHolds()).isEmpty();
             assertThat(chain.getNetMicros(domainId, "r")).isZero();

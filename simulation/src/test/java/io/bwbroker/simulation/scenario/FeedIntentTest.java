@@ -13,6 +13,7 @@ import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
+import io.bwbroker.proto.WriteOffResult;
 import io.bwbroker.simulation.check.ClientCall;
 import java.util.List;
 import java.util.Map;
@@ -232,6 +233,28 @@ class FeedIntentTest {
 
     private static ReservationRequest.Builder createReplacement(String requestId) {
         return ReservationRequest.newBuilder().setReplaces(requestId);
+    }
+
+    @Test
+    void writeOffEndsTheFixedPathOfAPrimary() {
+        FeedScenario threeRoutes = new FeedScenario(3, true);
+        threeRoutes.reserve("feed", createRequest().setPath(createPath("a")));
+        threeRoutes.revise(FeedRevision.newBuilder().setBackup(true));
+        for (int index = 0; index < 3; index++) {
+            threeRoutes.scenario.federation.getDomain("a").crash(index);
+        }
+        threeRoutes.scenario.runForMs(2_000);
+        threeRoutes.scenario.checked.model().markWrittenOff("a");
+        for (String domainId : List.of("d0", "z")) {
+            threeRoutes
+                    .<WriteOffResult>call(
+                            domainId, (broker, callback) -> broker.writeOff("operator", "a", "insolvent", callback))
+                    .getValue();
+        }
+
+        threeRoutes.revise(FeedRevision.newBuilder().setExtendS(600));
+
+        assertThat(threeRoutes.isDiverse()).isTrue();
     }
 
     private static Path.Builder createPath(String carrierId) {

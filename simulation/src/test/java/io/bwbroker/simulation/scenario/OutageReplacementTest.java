@@ -4,10 +4,13 @@ import static io.bwbroker.simulation.scenario.FeedScenario.START_S;
 import static io.bwbroker.simulation.scenario.FeedScenario.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMap;
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
@@ -17,6 +20,7 @@ import io.bwbroker.simulation.federation.FederationSpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replacements that keep a link during its outage. */
 class OutageReplacementTest {
@@ -92,6 +96,43 @@ class OutageReplacementTest {
                 .getValue();
 
         assertThat(result.getRefusal().getReason()).isEqualTo(Refusal.Reason.CAPACITY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void groupSellsNoLoadThatASiblingFreesDuringAnOutage(boolean isMoved) {
+        feeds.reserve("feed", createRequest());
+        feeds.reserve("later", createRequest().setStartS(START_S + 3_600));
+        startAccessOutage("z", START_S + 60);
+        ReservationRequest.Builder second =
+                isMoved ? ReservationRequest.newBuilder().setReplaces("later").setStartS(START_S) : createRequest();
+
+        GroupStatus result = feeds.awaitReply(feeds.scenario.client.reserveGroup(
+                        feeds.scenario.getLeader("d0"),
+                        "swap",
+                        ImmutableMap.of(
+                                "first",
+                                createReplacement().setStartS(START_S + 3_600).build(),
+                                "second",
+                                second.build())))
+                .getValue();
+
+        assertThat(result.getReservationsList())
+                .extracting(member -> member.getRefusal().getReason())
+                .contains(Refusal.Reason.CAPACITY);
+    }
+
+    /** The known issue feed-29. The release must succeed. */
+    @Test
+    void expectedFailureOutageBlocksReleaseThatSplitsAReservation() {
+        feeds.reserve("feed", createRequest());
+        feeds.extend("extra", "feed");
+        feeds.extend("penalties", "feed");
+        feeds.revise(FeedRevision.newBuilder().setStartS(START_S + 6_000));
+        startAccessOutage("d0", START_S + 6_000 + 7_000);
+
+        assertThat(RestoreTest.getFailureKind(feeds.awaitReply(feeds.scenario.release("extra"))))
+                .isEqualTo(Reply.Kind.UNAVAILABLE);
     }
 
     private static ReservationRequest.Builder createReplacement() {

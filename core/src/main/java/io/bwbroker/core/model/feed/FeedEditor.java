@@ -280,7 +280,7 @@ public final class FeedEditor {
     private void keepConstraints(Reservation lastPrimary) {
         ReservationRequest terms = Requests.getEffective(lastPrimary);
         feed.clearPrimaryConstraints();
-        if (Reservations.isOnFixedPath(lastPrimary)) {
+        if (Reservations.passesOnFixedPath(lastPrimary)) {
             feed.getPrimaryConstraintsBuilder().setPath(terms.getPath());
         }
         if (terms.hasDiverseFromPath()) {

@@ -386,7 +386,7 @@ public final class FeedPlanner {
                 request.mergeFrom(feed.getPrimaryConstraints());
             }
         } else {
-            boolean keepsPath = Reservations.isOnFixedPath(template)
+            boolean keepsPath = Reservations.passesOnFixedPath(template)
                     && template.getDisruptionsList().stream()
                             .noneMatch(outage -> template.getPathList().contains(outage.getLink())
                                     && Disruptions.overlaps(outage, Math.max(nowS, part.startS), part.endS));

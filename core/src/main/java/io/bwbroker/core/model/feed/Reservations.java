@@ -112,6 +112,12 @@ public final class Reservations {
         return request.hasPath() && request.getPath().getLinksList().equals(confirmed.getPathList());
     }
 
+    /** As {@link #isOnFixedPath}, unless a carrier of that path is written off. A later reservation of the leg then takes another. */
+    static boolean passesOnFixedPath(Reservation confirmed) {
+        return isOnFixedPath(confirmed)
+                && confirmed.getDisruptionsList().stream().noneMatch(Disruptions::isWriteOff);
+    }
+
     public static Route getRoute(Reservation reservation) {
         return new Route(reservation.getHopsList().stream().map(Hop::getDomain).toList(), reservation.getPathList());
     }
