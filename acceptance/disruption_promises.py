@@ -34,15 +34,14 @@ def check_reports(record: Record) -> Iterator[str]:
 
 
 def adds_load(record: Record, reservation: Json, outage: Outage) -> bool:
-    """Returns whether `reservation` needs more during `outage` than it and its group have replaced on that link."""
-    group_id = get_related_id(reservation, "group_id")
-    members = [other for other in record.reservations.values() if group_id == get_related_id(other, "group_id")]
-    replaced_ids = {get_related_id(member, "replaces") for member in (members if group_id else [reservation])}
-    replaced = [old for old_id, old in record.reservations.items() if old_id in replaced_ids and outage.affects(old)]
-    start, end = max(reservation["start"], outage.start), min(reservation["end"], outage.end)
-    return any(
-        sum(old["mbps"] for old in replaced if old["start"] <= instant < old["end"]) < reservation["mbps"]
-        for instant in [start, *(old["end"] for old in replaced if start < old["end"] < end)]
+    """Returns whether `reservation` needs more during `outage` than the one that it has replaced had on that link."""
+    old = record.reservations.get(get_related_id(reservation, "replaces") or "")
+    return not (
+        old
+        and outage.affects(old)
+        and old["mbps"] >= reservation["mbps"]
+        and old["start"] <= max(reservation["start"], outage.start)
+        and old["end"] >= min(reservation["end"], outage.end)
     )
 
 

@@ -13,6 +13,9 @@ While the configuration is lost, a record also waits for the evidence of its lin
 
 **Cost.** With `configuration_lost`, transit records across the link of a neighbour that is down are stored, and applied only after `--force`.
 
+**Regressions.** A model tester of this fix found two. The load of such a stored record is in no calendar, so a capacity cut below it got 200. A cut or maintenance window of a blocked link now gets 503
+(`RestartEvidenceTest.linkOfADeferredRecordCannotBeCut`). The other is [recovery-34](recovery-34-refusals-after-forced-resume.md).
+
 **Left.** A neighbour on an earlier release sends no list, and one that is down during a forced resume sends it too late.
 
 **Tests.** `RestartEvidenceTest.recoveredReservationOccupiesLinkThatWasTakenOver`, and `test_recovery_waits_for_lost_border_and_lost_owner_of_link` in `acceptance/test_data_loss.py`.

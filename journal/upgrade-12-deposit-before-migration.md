@@ -19,3 +19,6 @@ whose feed has a row waits too, since adc90eb may have migrated that row wrongly
 
 **A lead that did not reproduce.** The migration was suspected of dropping the limit or labels of a later part's replacement, or a backup's own destination. 150 random histories with those calls on afa51d9
 gave the same feeds as the same calls today, both directly and after the migration of adc90eb.
+
+**A regression of this fix.** A model tester found that a write-off during the migration left the origin's own hold, because that notice is sent only once. A write-off now
+starts its work after the migration (`FeedMigrationTest.writeOffDuringTheMigrationEndsTheOriginsHold`).

@@ -251,6 +251,10 @@ public final class NoticeSender {
         }
     }
 
+    void runWhenMigrated(Runnable action) {
+        origin.runWhenMigrated(action);
+    }
+
     /** The origin ignores a notice until its feeds are migrated, because it would deposit the settings of an incomplete feed. */
     void relayNotice(LocalAttempt local, Disruption disruption) {
         if (!local.isOrigin()) {

@@ -48,8 +48,9 @@ final class WriteOff {
         this.notices = notices;
         this.terminations = terminations;
         this.completionListener = completionListener;
-        runAfterReplication(() -> endAttempts(
-                participant.listBorderAttempts(order.getReservationId()).iterator()));
+        // The notice of the origin's own hold is not repeated.
+        runAfterReplication(() -> notices.runWhenMigrated(() -> endAttempts(
+                participant.listBorderAttempts(order.getReservationId()).iterator())));
     }
 
     /** Answers at the end, or with the counts so far when the call times out. */

@@ -112,6 +112,15 @@ public final class DisruptionRecorder {
                 != null;
     }
 
+    /** Runs {@code action} once the feeds are migrated, which may be at once. */
+    public void runWhenMigrated(Runnable action) {
+        if (coordinator.getFeeds().isIndexed()) {
+            action.run();
+        } else {
+            coordinator.getFeeds().runAfterMigration(action);
+        }
+    }
+
     /** Returns false if the notice must be repeated. */
     private boolean recordOutage(Reservation reservation, Disruption outage) {
         OutageList known =

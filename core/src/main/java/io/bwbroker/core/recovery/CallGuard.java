@@ -124,14 +124,15 @@ public final class CallGuard {
     }
 
     /**
-     * Returns whether a neighbour that can use {@code linkId} has yet to send its records or evidence. One that is down counts only for its
+     * Returns whether a neighbour that can use {@code linkId} has yet to send its records or evidence, or a deferred record needs it. One that is down counts only for its
      * own links, because the operator must be able to cut the others before a forced resume sells them.
      */
     private boolean awaitsRecordsOfLink(String linkId) {
-        return Stream.concat(
-                        recovery.listUnscannedNeighbours().stream(),
-                        gate.listAwaitedNeighbours().stream().filter(id -> !gate.hasEvidence(id)))
-                .anyMatch(id -> neighbours.canUseLink(id, linkId));
+        return recovery.listBlockedLinks().contains(linkId)
+                || Stream.concat(
+                                recovery.listUnscannedNeighbours().stream(),
+                                gate.listAwaitedNeighbours().stream().filter(id -> !gate.hasEvidence(id)))
+                        .anyMatch(id -> neighbours.canUseLink(id, linkId));
     }
 
     private boolean mayLackLoad(String linkId) {

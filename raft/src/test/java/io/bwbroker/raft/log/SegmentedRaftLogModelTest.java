@@ -4,6 +4,7 @@ import static io.bwbroker.raft.log.TestBatches.createBatch;
 import static io.bwbroker.raft.log.TestBatches.freezeSnapshot;
 import static io.bwbroker.raft.log.TestBatches.readAllBatches;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.bwbroker.raft.storage.TestDirectory;
 import io.bwbroker.raft.storage.TestStateThread;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeSet;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -34,6 +36,12 @@ class SegmentedRaftLogModelTest {
         try (TestDirectory directory = TestDirectory.create()) {
             new Run(directory.path(), new Random(seed)).runSteps(300);
         }
+    }
+
+    /** After a reopen, this run has a high watermark in an epoch before that of every snapshot. */
+    @Example
+    void rejectsSnapshotOfAnEpochBeforeTheEarliestSnapshot() throws IOException {
+        matchesAListOfBatches(1403339047506547212L);
     }
 
     private static final class Run {
@@ -120,6 +128,13 @@ class SegmentedRaftLogModelTest {
             OffsetAndEpoch snapshotId = getEnd(batches.stream()
                     .filter(batch -> batch.endOffset() <= highWatermark)
                     .toList());
+            if (snapshotId.offset() > 0
+                    && !snapshotIds.isEmpty()
+                    && snapshotId.epoch() < snapshotIds.first().epoch()) {
+                // RaftLog.validateOffsetAndEpoch takes such an epoch for one that only a snapshot has.
+                assertThatIllegalArgumentException().isThrownBy(() -> log.createNewSnapshot(snapshotId));
+                return;
+            }
             var writer = log.createNewSnapshot(snapshotId);
             assertThat(writer.isPresent()).isEqualTo(snapshotIds.add(snapshotId));
             writer.ifPresent(TestBatches::freezeSnapshot);

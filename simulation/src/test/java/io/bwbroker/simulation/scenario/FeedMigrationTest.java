@@ -14,11 +14,15 @@ import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
+import io.bwbroker.proto.WriteOffResult;
 import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Notices and releases that reach a feed before the migration has repaired it. A restore of the earlier backup must repair it again. */
 class FeedMigrationTest {
@@ -83,6 +87,31 @@ class FeedMigrationTest {
             assertThat(failure.kind()).isEqualTo(Reply.Kind.UNAVAILABLE);
             assertThat(failure.detail()).contains("after an upgrade");
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void writeOffDuringTheMigrationEndsTheOriginsHold(int migrationTimeMs) {
+        scenario.start("d0");
+        scenario.runForMs(5_000);
+        scenario.dropSignals("a", "d0", Signal.Type.HELD);
+        scenario.checker.reserve("d0", "stalled", createRequest("a", 1_000).build());
+        Snapshot undecided = scenario.createSnapshot("d0");
+        scenario.stop("a");
+        scenario.rollBack("d0", undecided);
+        scenario.getGroup("d0").appendEntries(unrepairedEntries);
+        scenario.start("d0");
+        scenario.runForMs(migrationTimeMs);
+        scenario.getGroup("d0").setCommitsBlocked(true);
+        scenario.runForMs(2_500);
+        scenario.checker.<WriteOffResult>callLeader(
+                "d0", (node, callback) -> node.getBroker().writeOff("operator", "a", "insolvent", callback));
+
+        scenario.getGroup("d0").setCommitsBlocked(false);
+        scenario.runForMs(10_000);
+
+        assertThat(deposits.getHistory("d0").listHolds()).isEmpty();
+        assertThat(readReservation("stalled").getNeverConfirmed()).isTrue();
     }
 
     private void declareOutage() {

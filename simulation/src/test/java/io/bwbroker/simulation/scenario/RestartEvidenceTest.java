@@ -414,6 +414,26 @@ class RestartEvidenceTest {
                 .isEqualTo("l1");
     }
 
+    /** The record waits for d2, which owns l1, so its load is in no calendar. */
+    @Test
+    void linkOfADeferredRecordCannotBeCut() {
+        Snapshot backup = scenario.createSnapshot("d1");
+        scenario.reserve("first", 8_000).getValue();
+        scenario.changeConfig(
+                "d1", ConfigChange.newBuilder().setAddSite(FederationSpec.createCapacity("studio", 1_000)));
+        scenario.runForMs(2_000);
+        scenario.stop("d2");
+        scenario.restore("d1", backup);
+        scenario.start("d1");
+        scenario.runForMs(3_000);
+        ConfigChange cut = ConfigChange.newBuilder()
+                .setSetCapacity(FederationSpec.createCapacity("l0", 1_000))
+                .build();
+
+        assertUnavailable(scenario.await(scenario.checker.<DomainConfig>callLeader(
+                "d1", (node, callback) -> node.getBroker().changeConfig("operator", cut, callback))));
+    }
+
     @Test
     void siteOfConflictIsBlockedFromItsAddition() {
         Snapshot backup = scenario.createSnapshot("d1");
