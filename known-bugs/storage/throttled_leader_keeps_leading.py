@@ -1,10 +1,10 @@
 """R2, R3, X18: a leader whose uplink has degraded is not replaced, although two healthy nodes are connected.
 
 Steps, in one domain of three nodes, in a private network namespace (needs root, unshare, ip and tc):
-1. Limit what the leader sends to the other nodes to --rate (2mbit). --control leaves this out.
+1. Limit what the leader sends to the other nodes to --rate (5mbit). --control leaves this out.
 2. For 25 s, eight clients book groups of 256 reservations, and another customer books single reservations.
 
-Expected: the other two nodes take over, so no single reservation takes 5 s.
+Expected: the other two nodes take over, so no single reservation takes 5 s, and their median is below 0.5 s.
 
 Cause: each part of a message restarts the followers' fetch timeout, and TransferProgress keeps the leader from
 resigning, without any bound. HealthMonitor does not consider throughput.
@@ -46,7 +46,7 @@ def limit_uplink(host, rate):
 def main():
     parser = argparse.ArgumentParser()
     parser.add_argument("--control", action="store_true")
-    parser.add_argument("--rate", default="2mbit")
+    parser.add_argument("--rate", default="5mbit")
     arguments = parser.parse_args()
     enter_private_namespace()
     with Cluster(create_chain([3])) as cluster:
@@ -79,12 +79,12 @@ def main():
             latencies_s.append(time.monotonic() - sent_s)
             time.sleep(0.2)
         median_s = statistics.median(latencies_s)
-        print(f"expected: max_s < 5; got: median_s={median_s:.2f} max_s={max(latencies_s):.2f}")
+        print(f"expected: median_s < 0.5 and max_s < 5; got: median_s={median_s:.2f} max_s={max(latencies_s):.2f}")
         print(
             f"confirmed_group_count={group_statuses.count(201)} first_leader={leader.id} last_leader={domain.find_leader().id}"
         )
         print(*[line[:200] for line in leader.read_log().splitlines()[-3:]], sep="\n")
-        return 0 if max(latencies_s) < 5 else 1
+        return 0 if median_s < 0.5 and max(latencies_s) < 5 else 1
 
 
 if __name__ == "__main__":

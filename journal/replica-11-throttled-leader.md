@@ -1,0 +1,11 @@
+# replica-11: a leader with a slow uplink keeps leading (open)
+
+**Found by** a model reviewer of the fix of [replica-1](replica-1-slow-transfers.md), which has caused it.
+
+**Cause.** Each part of a message restarts the followers' fetch timeout, and nothing considers throughput. No fix was tried.
+
+**The test's rate.** At 2 Mbit/s the reviewer measured 17 to 29 s until a takeover. On another machine it came after 1.3 to 2.8 s, so that rate is at the edge of the followers' timeout.
+At 4 Mbit/s the leader stayed in three of four runs. At 5 Mbit/s it stayed in all three, with a median setup of 1.4 to 1.7 s, against 0.02 s after a takeover.
+The script therefore uses 5 Mbit/s, and bounds the median as well as the maximum.
+
+**Test.** `known-bugs/storage/throttled_leader_keeps_leading.py`.
