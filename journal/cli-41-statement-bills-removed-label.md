@@ -12,3 +12,5 @@ Without a schedule, the labels with which the first reservation was released cou
 released backup's own, and is still billed. The origin would have to store the removed names, which adds to the size limits of groups and deposits. That was not tried.
 
 **Test.** `SyncIT.billsNothingUnderARemovedLabel`, which failed before, and `billsNoReplacedReservationUnderARemovedLabel`.
+
+**A regression of this fix.** A model tester found that `statement --label` then omitted a booked backup which kept the label. Only released reservations lose it now (`SyncIT.billsABookedBackupUnderTheLabelThatItKeeps`).

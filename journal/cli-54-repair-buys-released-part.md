@@ -14,3 +14,5 @@ revision would lose what the refund tiers keep.
 **Cost.** The terminated part of such a feed needs `--overwrite`, an edit, or the console.
 
 **Test.** `SyncIT.buysNoReleasedPartForTheRepairOfATerminatedOne`, which failed before.
+
+**A regression of this fix.** A model tester found that a whole leg was reported as `released` too. Each leg now has its own outcome, which the same test checks.

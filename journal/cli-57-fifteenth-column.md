@@ -7,3 +7,5 @@
 **Fix.** It covers every ignored column.
 
 **Test.** `SyncIT.removesNoLabelBecauseFurtherColumnsPrecedeIt`.
+
+**A regression of this fix.** A model tester found that a label added elsewhere blocked the sync if an ignored or misread heading had its name. Only the labels of the applied row count now (`SyncIT.takesNoLabelFromElsewhereForAnIgnoredColumn`).

@@ -11,3 +11,5 @@
 **Options.** Taking every word in capitals for a zone would reject `KO TIME`. An abbreviation outside the list is therefore still a zone only in brackets.
 
 **Test.** `PublishedSheetTest`: `readsTheZoneOfASelectedHeading` and `rejectsAnUnresolvedAbbreviationInASelectedHeading`.
+
+**A regression of this fix.** A model tester found that `UTC+8 SGT` had become an error. An offset now stands beside the abbreviation of a zone without daylight saving (`PublishedSheetTest.readsTheZoneOfASelectedHeading`).

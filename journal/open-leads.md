@@ -19,6 +19,7 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 | Restores | Neighbours keep deposits without a quota. |
 | Checks | `ChangeFaultTest` once had a reservation `releasing` after its replacement's 201, at a load average of 100. |
 | Checks | A model reviewer judged these looser than before. `audit` skips the links of every past route, and accepts records of a customer without a token. |
+| Commands | `10:30pm-03:00` is read as a time with an offset, as in `adc90eb`, although it can be a range. |
 | Guards | Parallel reads of several large feeds took a leader's heap to 495 of 512 MiB. The queue of `ApiCall.respondJson` has no bound. |
 | Commands | `extend` buys a released primary or backup again. A row with 14 labels gets 400 after a label was added elsewhere. A row that moves between two files may be confirmed by one sync and released by the other. |
 | Terminations | A termination at the origin that raced with a release got 200, but the customer got only the tier's credit. The release of an ended reservation behind a written-off carrier left no credit of 0 beyond it. Each was seen once. |

@@ -38,6 +38,15 @@ record AppliedRow(RowLabel label) {
         return new AppliedRow(new RowLabel(lineage, backupSettled, row.start(), row.end(), hashes));
     }
 
+    /** Returns the names of the labels that {@code feed} has from its row. In a feed of an earlier release, any label may be one. */
+    static Set<String> listRowLabelNames(Feed feed) {
+        Map<String, String> labels = Labels.removeReserved(feed.labels());
+        return RowLabel.parseLabel(feed.mergeLabels())
+                .map(label -> Maps.filterEntries(labels, new AppliedRow(label)::hasLabel))
+                .orElse(labels)
+                .keySet();
+    }
+
     AppliedRow withBackup() {
         Set<String> hashes = new HashSet<>(label.hashes());
         hashes.remove(RowLabel.hashValue("backup", "no"));

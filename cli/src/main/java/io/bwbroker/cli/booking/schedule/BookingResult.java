@@ -129,6 +129,15 @@ record BookingResult(
         return listRoles(feed.backup(), backup -> of(row, backup, feed));
     }
 
+    /** As {@link #listResults}, but a leg with any gap is {@code released}, with {@code error}. */
+    static List<BookingResult> listUnrepairedResults(ScheduleRow row, Feed feed, String error) {
+        return listRoles(
+                feed.backup(),
+                backup -> BookedLeg.of(feed, backup).findGaps().isEmpty()
+                        ? of(row, backup, feed)
+                        : of(row, backup, Outcome.RELEASED, error));
+    }
+
     /** A leg is confirmed, with the values that are booked, if it covers the remaining time of {@code feed} or of the file's {@code row}. */
     static BookingResult of(ScheduleRow row, boolean backup, Feed feed) {
         BookedLeg leg = BookedLeg.of(feed, backup);

@@ -61,8 +61,7 @@ final class LabelColumns {
             String name = Labels.normalizeName(heading);
             if (!indexesByName.containsKey(name)
                     && feeds.stream()
-                            .anyMatch(
-                                    feed -> Labels.removeReserved(feed.labels()).containsKey(name))) {
+                            .anyMatch(feed -> AppliedRow.listRowLabelNames(feed).contains(name))) {
                 throw new CommandException(
                         "nothing was changed, because the column of the label %s follows %d other labels, or has a cell of over %d bytes or text that is not UTF-8; move the column, shorten the cell, or save the file as CSV UTF-8 or .xlsx"
                                 .formatted(name, MAX_COUNT, MAX_VALUE_BYTES));
@@ -78,7 +77,7 @@ final class LabelColumns {
                 .collect(Collectors.joining("[a-z_.-]{0,4}")));
         Set<String> names = headings.stream().map(Labels::normalizeName).collect(Collectors.toSet());
         feeds.stream()
-                .flatMap(feed -> Labels.removeReserved(feed.labels()).keySet().stream())
+                .flatMap(feed -> AppliedRow.listRowLabelNames(feed).stream())
                 .filter(name ->
                         !names.contains(name) && namePattern.matcher(name).matches())
                 .findFirst()

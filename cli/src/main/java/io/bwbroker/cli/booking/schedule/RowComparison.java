@@ -274,8 +274,7 @@ final class RowComparison {
                 && target.hasSameValues(current)
                 && backupTarget.hasSameService(target.withBackupValues(feed));
         if (unchanged && repair == Repair.BLOCKED) {
-            return new Decision(
-                    row, null, BookingResult.listFailures(row, Outcome.RELEASED, blockedMessage), otherFeeds);
+            return new Decision(row, null, BookingResult.listUnrepairedResults(row, feed, blockedMessage), otherFeeds);
         }
         return unchanged && !repairs
                 ? new Decision(row, null, BookingResult.listResults(row, feed), otherFeeds)

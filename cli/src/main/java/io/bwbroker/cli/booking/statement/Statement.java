@@ -103,7 +103,9 @@ public final class Statement {
             // A sync does not replace the labels of a released reservation.
             boolean outdated = !reservation.isBooked() && reservation.labels().containsKey(RowLabel.NAME);
             Map<String, String> labels = new HashMap<>(outdated ? Map.of() : reservation.labels());
-            firstLabelsByFeedId.getOrDefault(reservation.feedId(), Map.of()).forEach(labels::remove);
+            if (!reservation.isBooked()) {
+                firstLabelsByFeedId.getOrDefault(reservation.feedId(), Map.of()).forEach(labels::remove);
+            }
             labels.putAll(feed.labels());
             if (labelFilter == null || labelFilter.test(labels)) {
                 addReservation(reservation, new Service(feed.start(), labels));

@@ -45,8 +45,12 @@ public final class Zones {
     private static final Pattern HEADING_ZONE = Pattern.compile(
             "(?i:UTC|(?<!(?<![a-z])(?:m|s|se))GMT)(?: *[+-] *\\d[\\d:]*(?:h\\d\\d)?|(?![A-Za-z]))|(?:US|Canada|Atlantic)/[A-Z][a-z]\\w+|(?:Africa|America|Asia|Australia|Europe|Pacific)/[\\w/]+");
 
+    /** The abbreviations of zones without daylight saving. */
+    private static final Pattern FIXED_ABBREVIATION = Pattern.compile("SAST|GST|(?:SG|HK|BR|PK|MY|PH|TR|WA)T|WIB");
+
     private static final Pattern HEADING_ABBREVIATION = Pattern.compile(
-            "(?<![A-Za-z])(?:[ECMP][SD]?T|[WCE]ES?T|[BIJK]ST|A[ECW][SD]T|MES?Z|MSK|(?:NZ|AK|SA|[AHNG])[SD]T|(?:SG|HK|BR|PK|MY|PH|TR|WA)T|WIB)(?![A-Za-z.])");
+            "(?<![A-Za-z])(?:[ECMP][SD]?T|[WCE]ES?T|[BIJK]ST|A[ECW][SD]T|MES?Z|MSK|(?:NZ|AK|[AHN])[SD]T|"
+                    + FIXED_ABBREVIATION + ")(?![A-Za-z.])");
 
     private static final Pattern HEADING_OFFSET = Pattern.compile("(?<![\\w:])[+-]\\d\\d:\\d\\d");
 
@@ -56,7 +60,14 @@ public final class Zones {
     public static @Nullable String findZoneInHeading(String heading) {
         Matcher zone = HEADING_ZONE.matcher(heading.replace(".", "").replaceAll("[\u2212\u2013]", "-"));
         // "GMT/BST" names civil time, whose offset depends on the date.
-        return zone.find() && !HEADING_ABBREVIATION.matcher(heading).find()
+        return zone.find()
+                        && HEADING_ABBREVIATION
+                                .matcher(heading)
+                                .results()
+                                .allMatch(abbreviation -> zone.group().matches(".*\\d")
+                                        && FIXED_ABBREVIATION
+                                                .matcher(abbreviation.group())
+                                                .matches())
                 ? zone.group().replace(" ", "").replaceFirst("(?<=\\d)h", ":")
                 : null;
     }

@@ -269,6 +269,8 @@ class PublishedSheetTest {
         "KO GMT+3h00, 12",
         "KO US/Eastern, 20",
         "KO +02:00,",
+        "KO UTC+8 SGT,07",
+        "KO SAST GMT+2,13",
         "KO CET,",
         "KO incl. ET,"
     })

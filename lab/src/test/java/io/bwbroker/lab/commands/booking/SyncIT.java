@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalTime;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Scanner;
@@ -528,6 +529,44 @@ class SyncIT extends SyncFixture {
     }
 
     @Test
+    void takesNoLabelFromElsewhereForAnIgnoredColumn() throws Exception {
+        Path file = writeFile("season", createRow("noted") + ",x".repeat(14));
+        Files.writeString(
+                file,
+                Files.readString(file)
+                        .replace(",match", ",match,a,b,c,d,e,f,g,h,i,j,k,l,m,note")
+                        .replace(",x,x", ",,x"));
+        runCommand(0, "book " + file + " --sync --yes");
+        Map<String, String> labels = new HashMap<>(getFeed("noted").labels());
+        labels.put("note", "late");
+        getWest().reviseFeed("noted", "note", FeedRevision.EMPTY.withLabels(labels));
+
+        runCommand(0, "book " + file + " --sync --yes");
+
+        assertThat(getFeed("noted").labels()).containsEntry("note", "late");
+    }
+
+    @Test
+    void billsABookedBackupUnderTheLabelThatItKeeps() {
+        getWest().reserve("kept", createRequest(Map.of("client", "keeping")).build());
+        getWest()
+                .reserve(
+                        "kept-backup",
+                        createRequest(Map.of("client", "keeping"))
+                                .diverseFrom("kept")
+                                .build());
+
+        getWest()
+                .reserve(
+                        "kept-hd",
+                        ReservationRequest.replacing("kept")
+                                .labels(Map.of("desk", "d1"))
+                                .build());
+
+        assertThat(runCommand(0, "statement --group-by client")).contains("keeping");
+    }
+
+    @Test
     void skipsNoEventOfAnotherFeedWithASharedCursor() throws Exception {
         runSync(0, "", createRow("cursor-1"), createRow("cursor-2"), createRow("cursor-3"));
         String option = " --cursor " + directory.resolve("events.cursor");
@@ -555,8 +594,11 @@ class SyncIT extends SyncFixture {
         terminateReservation(parts.get(terminatedIndex));
         List<String> expectedLegs = describeLegs(getFeed(id));
 
-        assertThat(runSync(1, "", row)).contains("would also buy");
+        String output = runSync(1, "", row);
 
+        assertThat(output).contains("would also buy");
+        // Only the second case leaves the primary whole.
+        assertThat(output.contains("Total price: 0.00")).as(output).isEqualTo(terminatedIndex < 2);
         assertThat(describeLegs(getFeed(id))).isEqualTo(expectedLegs);
         runSync(0, " --overwrite", row);
         assertLegs(id, "19:00", "21:00", "primary", "backup");
