@@ -156,6 +156,14 @@ abstract class Negotiation extends Operation {
                         true);
                 return;
             }
+            // Only QUOTE returns the scopes of the prices, without which a reroute could end otherwise than the quote
+            // that has started it.
+            quotesFirst = reservation.getRequest().getReroute()
+                    && coordinator
+                            .getFeeds()
+                            .getFeed(reservation)
+                            .feed()
+                            .containsRefusedReroutes(reservation.getRequest().getReplaces());
         }
         RouteSearch.Selection selection = selectRoute();
         if (selection instanceof RouteSearch.Exhausted) {

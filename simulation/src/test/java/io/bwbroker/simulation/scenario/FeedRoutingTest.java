@@ -64,6 +64,30 @@ class FeedRoutingTest {
         assertThat(feeds.listEvents(Event.Type.REFUSED)).hasSize(1);
     }
 
+    /** The quote of the route through b shows that the longer one through the dead carrier and b is too expensive as well. */
+    @Test
+    void priceRefusalBesideADeadCarrierIsStoredOnce() {
+        FeedScenario feeds = new FeedScenario(
+                2,
+                true,
+                spec -> spec.addDomain("dead", 1)
+                        .addLink("dead", "d0", "dead", Scenario.CAPACITY_MBPS)
+                        .addLink("dead-b", "dead", "b", Scenario.CAPACITY_MBPS));
+        feeds.setRateFactor("b", 2);
+        feeds.reserve(
+                "feed", createRequest().setPath(Path.newBuilder().addLinks("a").addLinks("az")));
+        feeds.scenario.federation.getDomain("dead").crash(0);
+        feeds.scenario.runForMs(3_000);
+
+        feeds.cutLink("a");
+        feeds.scenario.runForMs(20_000);
+
+        assertThat(feeds.scenario.getModel("d0").getReservations().values())
+                .filteredOn(Reservation::hasRefusal)
+                .extracting(reroute -> reroute.getRefusal().getReason())
+                .containsExactlyInAnyOrder(Refusal.Reason.UNREACHABLE, Refusal.Reason.PRICE);
+    }
+
     @Test
     void bothLegsOnOnePathAreExtendedAndSeparatedLater() {
         FeedScenario feeds = startWithSharedLegs(true);

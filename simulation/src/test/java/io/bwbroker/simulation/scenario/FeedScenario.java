@@ -42,12 +42,17 @@ final class FeedScenario {
     private int revisionCount;
 
     FeedScenario(int routeCount, boolean refunds) {
+        this(routeCount, refunds, _ -> {});
+    }
+
+    FeedScenario(int routeCount, boolean refunds, Consumer<FederationSpec> specEditor) {
         FederationSpec spec = new FederationSpec().addDomain("d0", 3).addDomain("z", 3);
         for (String id : List.of("a", "b", "c").subList(0, routeCount)) {
             spec.addDomain(id, 3)
                     .addLink(id, id, "d0", Scenario.CAPACITY_MBPS)
                     .addLink(id + "z", id, "z", Scenario.CAPACITY_MBPS);
         }
+        specEditor.accept(spec);
         for (String id : spec.listDomainIds()) {
             spec.editTerms(id).mergeFrom(createTerms(1));
             if (!refunds) {
