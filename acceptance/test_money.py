@@ -4,13 +4,15 @@ import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from signal import SIGTERM
+from signal import SIGKILL, SIGTERM
 
 from acceptance.case import ClusterTestCase, create_request_id
-from acceptance.cluster import Cluster, signal_nodes
+from acceptance.cluster import Cluster, pause_nodes, signal_nodes
+from acceptance.operator_calls import call_operator
 from acceptance.second_customer import run_second_customer
-from acceptance.times import HOUR_S, format_time, parse_time
-from acceptance.topologies import PAIR
+from acceptance.times import HOUR_S, format_time, parse_time, wait_until
+from acceptance.topologies import PAIR, create_topology
+from acceptance.topology import create_domain, create_link
 
 FAULTY_MAIN_CLASS = "io.bwbroker.lab.chaos.FaultyNodeMain"
 
@@ -70,6 +72,21 @@ class RestartedOriginTest(unittest.TestCase):
             result = self.cluster.run_command(command)
             self.assertEqual(result.returncode, 0, result.stdout)
 
+    def test_takeover_that_arrives_late_charges_no_second_twice(self):
+        """To b, the takeover of an origin that is 100 s behind looks like one whose commit took that long."""
+        restart_domain(self.cluster, "a", "test.clockOffsetMs=-100000")
+        old = self.origin.call_until_final("PUT", "old", self.BODY | {"mbps": 1000}).body
+
+        new = self.origin.call_until_final("PUT", "new", {"replaces": "old"}).body
+
+        self.assertEqual((new["outcome"], new["end"]), ("confirmed", old["end"]))
+        carrier = self.cluster.domains["b"]
+        (credit,) = wait_until("b has credited", lambda: carrier.read_listing("credits"))
+        self.assertGreater(parse_time(credit["billing_time"]) - parse_time(new["start"]), 60)
+        _, charge = carrier.read_listing("charges")
+        # The refund before and after b's own release time are each rounded down.
+        self.assertAlmostEqual(credit["amount_micros"], charge["amount_micros"], delta=2)
+
     def test_limit_of_one_customer_leaves_room_for_another(self):
         restart_domain(self.cluster, "a", "maxLiveReservations=4000")
 
@@ -81,3 +98,37 @@ class RestartedOriginTest(unittest.TestCase):
             rules = list(pool.map(find_rule, range(1100)))
 
         self.assertEqual((rules.count(None), rules.count("max_live_reservations_per_customer")), (1000, 100))
+
+
+class WriteOffDuringReleaseTest(unittest.TestCase):
+    def test_release_that_has_crossed_the_dead_carrier_refunds_no_setup_fee(self):
+        links = [create_link(link_id, link_id[0], link_id[1], link_id[0], 20_000) for link_id in ("ab", "bc", "cd")]
+        cluster = Cluster(create_topology([create_domain(name, 1, 1001, 333_337) for name in "abcd"], links))
+        self.addCleanup(cluster.close)
+        cluster.start_nodes()
+        origin, beyond = cluster.domains["a"], cluster.domains["c"]
+        body = RestartedOriginTest.BODY | {"destination": "site-d", "start": format_time(time.time() + HOUR_S)}
+        total_micros = origin.call_until_final("PUT", "feed", body).body["total_micros"]
+
+        with pause_nodes(cluster.list_nodes("d")):
+            origin.call_once("DELETE", "feed", timeout_s=1)
+            wait_until("c has freed its allocation", lambda: not beyond.read_listing("allocations"))
+            # Its signals follow c's report of the release on each session.
+            self.assertEqual(origin.call_until_final("PUT", "barrier", body | {"destination": "site-c"}).status, 201)
+            signal_nodes(cluster.list_nodes("b"), SIGKILL)
+        order = {"neighbour": "b", "reason": "insolvent"}
+        for domain in (origin, beyond):
+            wait_until("b is written off", lambda: call_operator(domain, "POST", "write-offs", order).status == 200)
+
+        credits_micros = origin.call_until_final("DELETE", "feed").body["credit_micros_by_domain"]
+        self.assertEqual(sum(credits_micros.values()), total_micros - 4 * 1001)
+        for domain_id in "cd":
+            rows = wait_until(
+                "it has credited",
+                lambda: [
+                    row["amount_micros"]
+                    for row in cluster.domains[domain_id].read_listing("credits")
+                    if row["reservation_id"].endswith("/feed")
+                ],
+            )
+            self.assertEqual(rows, [credits_micros[domain_id]])

@@ -17,7 +17,10 @@ The leader logs that time after 2 s, so a later one covers it too (`CreditTest.w
 
 **What stays open.** For a running feed on a, b, c with b dead, take two runs that differ only in when c writes b off. a receives the same signals in both, so it states the same credit for c. The ledger of c could be equal in
 both only if it ignored its write-off. The only times that both sides know are those of the reservation: its start makes delivered time free, and its end charges undelivered time. The loss of the session is no such time, since a partition
-can cut the two sides at different moments. The proof does not cover a federation with another route from a to c, but signals follow only the reservation's path.
+can cut the two sides at different moments.
+
+With another route from a to c, each of them must still credit when the other is down or cut off, and the same two runs apply. So the proof covers every run in which no signal can pass between the two sides before both have credited.
+It does not cover a run in which another route works. Using one needs signals that leave the reservation's path, and keys between carriers that are no neighbours, so that a third carrier cannot date a credit. Neither exists, and that was not built.
 
 **Test.** `WriteOffTest.customerGetsTheCreditsOfTheCarriersBeyond`, `writeOffAfterARestoreKeepsTheDeliveredTime` and
 `writeOffCreditsAReservationThatEndedDuringTheAbsence`.

@@ -1,4 +1,4 @@
-# dead-19: a write-off during a release credits more than the carriers beyond (open)
+# dead-19: a write-off during a release credits more than the carriers beyond (partly fixed)
 
 **Found by** a model tester of the core. It is a regression of the fix of [dead-10](dead-10-credits-beyond.md).
 
@@ -6,9 +6,19 @@
 
 **Cause.** a presumes that c credits a pending release as a termination, which is right only if c has not received it.
 
-**Why it stays open.** Take three runs in which both neighbours write b off: without a release, with one that b has not relayed, and with one that it has. c cannot tell the first two apart, and owes the credit of a termination in the first.
-a cannot tell the last two apart. So c would have to credit the third as a termination too, but it cannot tell that from a release whose answer has reached a. A further acknowledgement only moves the doubt to the last signal.
-
 **Options.** The rule of `adc90eb` is right for this run, but wrong for every release between the death and the write-off, which is a far longer time. Presuming the tiers if `RELEASE` left on a live session would be wrong for a carrier that hangs.
 
-**Test.** `known-bugs/core/write_off_during_release_differs.py`.
+**Fix.** Once c has recorded a plain release whose answer it must wait for, it reports that to b, which relays it to a. a logs it, and its write-off then presumes the tiers. c no longer adds its own write-off to such a release.
+The doubt thus lasts for one round trip between b and c, however long the later carriers take. The tester's script passes with that.
+
+**Cost and limits.** Two signals and one log record for each domain after the third of a path. If a second carrier beyond c is written off during the same release, c credits a termination while a has presumed the tiers; before, both credited a termination.
+
+**What stays open.** b dies after it has relayed `RELEASE`, and before it has relayed the report or the answer.
+
+*Proof.* Take three runs in which both neighbours write b off: without a release, with one that b has not relayed, and with one that it has. c cannot tell the first two apart, and owes the credit of a termination in the first.
+a cannot tell the last two apart. So c would have to credit the third as a termination too, but it cannot tell that from a release whose report has reached a. A further acknowledgement only moves the doubt to the last signal.
+The proof assumes that signals follow the reservation's path.
+
+It does not cover the longer doubt about a replaced reservation. Its credits depend on the offers of the replacement, which a domain that is only on the old path does not have, so a report of c alone would not let a presume them.
+
+**Test.** `WriteOffTest.releaseThatHasCrossedTheDeadCarrierIsCreditedByTheTiers` and `WriteOffDuringReleaseTest` in `acceptance/`. `known-bugs/core/write_off_during_release_differs.py` now pauses c instead of d, and so shows the open case.

@@ -12,8 +12,8 @@
 
 **Second fix.** The first one exempted a refusal that claims a write-off, and the transit domain then kept its charge and its allocation for good. That refusal now leaves a tombstone too.
 
-A model tester found that the notice of an honest write-off then named the domain that had relayed it. It now names the refusing one. Its reason is "a write-off has aborted the hold"
-and not the operator's text, which a refusal does not carry.
+A model tester found that the notice of an honest write-off then named the domain that had relayed it. It now names the refusing one. It also lacked the operator's reason, which the tombstone's refusal now carries as its detail
+(`WriteOffTest.relayedWriteOffHasTheReasonOfItsOperator`). That of an earlier release says "the attempt was aborted".
 
 **A check was wrong.** The simulation required a write-off for every 410, but a changed vote gives one too. `SignalFuzzTest` met that by chance (jqwik seed -7478023885894399793).
 The check now exempts a path with an impersonated domain, and is unchanged for all others.

@@ -19,3 +19,4 @@ finding. A new type of finding would make earlier releases reject the list.
 **Cost and limits.** A false claim of that kind is reported instead of refused. As before, what the replacement does not keep is refunded from the later time. A carrier that has terminated the reservation first accepts no claim.
 
 **Test.** `CreditTest.delayedCommitChargesNoSecondTwice`, which has refund tiers again, `claimedTakeoverIsRecovered` and `ReconcilerTest.claimedTakeoverIsAFinding`. `falseReplacementBackdatesNoRefund` is unchanged.
+On real processes, `RestartedOriginTest.test_takeover_that_arrives_late_charges_no_second_twice` gets the same signals from an origin whose clock is 100 s behind. The false claim is [money-29](money-29-claimed-takeover.md).

@@ -22,6 +22,5 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 | Commands | `10:30pm-03:00` is read as a time with an offset, as in `adc90eb`, although it can be a range. |
 | Guards | Parallel reads of several large feeds took a leader's heap to 495 of 512 MiB. The queue of `ApiCall.respondJson` has no bound. |
 | Commands | `extend` buys a released primary or backup again. A row with 14 labels gets 400 after a label was added elsewhere. A row that moves between two files may be confirmed by one sync and released by the other. |
-| Terminations | A termination at the origin that raced with a release got 200, but the customer got only the tier's credit. The release of an ended reservation behind a written-off carrier left no credit of 0 beyond it. Each was seen once. |
 | Feeds | After `replaces` with new labels, `extend_s` bought its part with the old ones. The kept `path` of a terminated primary is not deposited, nor shown. |
 | Upgrades | The restore of a backup from before an upgrade under load had four conflicts on one site, probably from releases within the domain that precede the first deposit. |

@@ -8,6 +8,10 @@
 
 **Fix.** It counts an unreleased allocation that one of this domain's outages affects, unless its upstream neighbour is written off. A model reviewer showed that such a one blocked the removal for good.
 
-**Cost and limits.** A domain does not know of a notice that it would only relay, so its removal can still cut that one off.
+**Second fix.** A leader keeps the latest 1,024 notices that it has relayed for further carriers until their answers pass, and `BorderCheck` counts those too. Their owners repeat them, so a new leader has them within 4 s.
+Storing each would add a log record in every transit domain to each impaired reservation, and need an index. A notice stops counting once the origin would date its outage after the reservation's end, which is a day later.
 
-**Test.** `RemovalTest.endedReservationBlocksRemovalUntilItsOutageIsCredited`.
+**What stays open.** A notice that has not reached the removing leader. That leader sees the same as if no outage had been declared, and an outage may be declared a day late, or its owner be down for any time.
+So no check at the removal can tell, and no signal crosses the border afterwards. Only keeping sessions with former neighbours could deliver it, which would undo the removal of a carrier.
+
+**Test.** `RemovalTest.endedReservationBlocksRemovalUntilItsOutageIsCredited` and `relayedOutageNoticeBlocksRemoval`. The tester's script passes. `known-bugs/upgrade/removal_loses_credit_of_other_outage.py` now declares the outage after the removal.

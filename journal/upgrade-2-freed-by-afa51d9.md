@@ -16,4 +16,12 @@ reservation. Otherwise the quote of an equal replacement shows who lacks the all
 and a model reviewer showed that this ended intact feeds. Those cases now stay undetected.
 The written-off replacement stays `RELEASING` until the old path has answered. Until the write-off, afa51d9 may sell the old capacity, which no upgraded domain can prevent.
 
+**Options for the undetected cases.** None of these was built, and there is no proof that they must fail.
+
+| Option | Obstacle |
+| --- | --- |
+| Compare the `max_mbps` of two oversized quotes, with and without `replaces` | An earlier domain refuses first, and a booking between the two would terminate an intact feed. |
+| Have the last upgraded domain send a recovery's `Trace`, whose answer has the release receipts | The first domain that has committed answers it, so it misses a second one on afa51d9. |
+| Book an equal replacement, which restores a freed allocation | A rule that refuses the quote refuses that too. Only an impaired feed can be rerouted without its customer. |
+
 **Test.** `LegacyReplacementTest`, in which a domain acts as afa51d9 does.

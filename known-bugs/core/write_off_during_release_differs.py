@@ -1,11 +1,11 @@
-"""B12, M3, M6, M15, M17: a carrier dies between RELEASE and RELEASED. After its write-off the customer is credited the whole price
-of the carriers beyond it, whose ledgers have the credit of their tiers.
+"""B12, M3, M6, M15, M17: a carrier dies between relaying RELEASE and relaying any word of the carriers beyond it. After its write-off
+the customer is credited their whole price, but their ledgers have the credit of their tiers.
 
-Steps: book a feed for a later day on a, b, c, d, where c and d refund 40%. Pause d, release the feed, kill b once c has freed its
-allocation, and resume d (--control: b is killed before the release). a and c write b off.
+Steps: book a feed for a later day on a, b, c, d, where c and d refund 40%. Pause c, release the feed, kill b once it has freed its
+allocation, and resume c (--control: b is killed before the release). a and c write b off.
 
 Expected: the customer's credits for c and d equal their ledgers. Actual: 2,800,000 against 720,000 each.
-Cause: ReleaseHandler.addWriteOff credits a pending release as a termination, but c and d have written their credits already.
+Cause: a receives the same signals whether or not b has relayed the release.
 """
 
 import signal
@@ -23,12 +23,12 @@ def check_credits(is_control):
         federation.call_checked("a", "PUT", "reservations/final", create_request())
         if is_control:
             federation.kill_nodes(federation.list_nodes("b"))
-        federation.signal_nodes(federation.list_nodes("d"), signal.SIGSTOP)
+        federation.signal_nodes(federation.list_nodes("c"), signal.SIGSTOP)
         executor.submit(federation.call_once, "a", "DELETE", "reservations/final")
         if not is_control:
-            wait_until("c has freed its allocation", lambda: not federation.read_listing("c", "allocations"))
+            wait_until("b has freed its allocation", lambda: not federation.read_listing("b", "allocations"))
             federation.kill_nodes(federation.list_nodes("b"))
-        federation.signal_nodes(federation.list_nodes("d"), signal.SIGCONT)
+        federation.signal_nodes(federation.list_nodes("c"), signal.SIGCONT)
         for domain_id in "ac":
             federation.call_checked(domain_id, "POST", "domain/write-offs", {"neighbour": "b", "reason": "insolvent"})
         credits = federation.call_checked("a", "DELETE", "reservations/final")["credit_micros_by_domain"]

@@ -1,7 +1,7 @@
 """An origin on adc90eb computes `cost_micros` by its own rules, which differ from those of an upgraded carrier on the path.
 
-OLD_LAUNCHER is that of adc90eb. The carrier rounds the retained share of a revision in another way, and refunds no setup fee for the
-replacement of a reservation that has ended. With --control, the origin is upgraded too.
+OLD_LAUNCHER is that of adc90eb. The carrier refunds no setup fee for the replacement of a reservation that has ended. The revisions
+before that have the right cost. With --control, the origin is upgraded too.
 """
 
 import time
@@ -28,6 +28,8 @@ def run_test(old_launcher, is_control):
             measure_error_micros(federation, "match", f"feeds/match/revisions/{mbps}", {"mbps": mbps})
             for mbps in (425, 607, 272, 850, 128, 663)
         ]
+        if any(errors_micros):
+            raise RuntimeError(f"the revisions have errors_micros={errors_micros}")
         federation.reserve_bandwidth(
             "ended", {"source": "stadium", "destination": "studio", "mbps": 100, "duration_s": 2}
         )

@@ -9,6 +9,7 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.disruption.RelayedOutages;
 import io.bwbroker.core.model.ledger.Borders;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.store.StoreKeys.Table;
@@ -34,6 +35,7 @@ final class BorderCheck {
     private final DomainState state;
     private final StoreReader reader;
     private final BrokerEnvironment environment;
+    private final RelayedOutages relayedOutages;
     private final String neighbourId;
 
     /** The neighbour's links that the change leaves. Their owner keeps each until the signals of its reservations have crossed. */
@@ -50,12 +52,14 @@ final class BorderCheck {
             DomainState state,
             StoreReader reader,
             BrokerEnvironment environment,
+            RelayedOutages relayedOutages,
             String neighbourId,
             ImmutableSet<String> remainingLinks,
             PendingCall<?> call) {
         this.state = state;
         this.reader = reader;
         this.environment = environment;
+        this.relayedOutages = relayedOutages;
         this.neighbourId = neighbourId;
         this.remainingLinks = remainingLinks;
         this.call = call;
@@ -116,10 +120,24 @@ final class BorderCheck {
                         hold -> outages.stream()
                                 .anyMatch(outage -> Disruptions.isAffected(hold.getAllocation(), outage)),
                         Sweep.PAGE_SIZE),
-                (Hold hold) -> hold.getAllocation().getEndS() <= environment.getDomainTimeMs() / 1000
-                        && !isWrittenOff(hold.getUpstreamDomain())
-                        && losesLink(hold.getAttempt()),
+                (Hold hold) -> losesOutageCredit(LocalAttempt.parseStored(hold.getAttempt(), state.getDomainId())),
                 next);
+    }
+
+    /** {@code local} has an outage. Before its end it counts as an allocation. */
+    private boolean losesOutageCredit(LocalAttempt local) {
+        return local.getEndS() <= environment.getDomainTimeMs() / 1000
+                && !isWrittenOff(local.getUpstreamDomain())
+                && losesLink(local.key());
+    }
+
+    /** The outage of a further carrier shows only in its notices, which can name any attempt. */
+    private long countRelayedOutages() {
+        return relayedOutages.listAttempts(environment.getDomainTimeMs() / 1000).stream()
+                .filter(local -> !isWrittenOff(neighbourId) && losesOutageCredit(local))
+                .map(local -> reader.log().findAttemptRecord(local))
+                .filter(row -> row != null && row.hasHold() && !row.hasReleasedAtS())
+                .count();
     }
 
     private void countPendingCredits(Runnable next) {
@@ -166,6 +184,7 @@ final class BorderCheck {
         state.getHolds().getHolds().stream()
                 .filter(hold -> losesLink(hold.getAttempt()))
                 .forEach(_ -> findings.add("holds"));
+        findings.add("uncredited outages", (int) countRelayedOutages());
         if (!findings.isEmpty()) {
             throw new InvalidInputException(
                     Reply.Kind.CONFLICT,

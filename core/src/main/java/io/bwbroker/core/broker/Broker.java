@@ -239,7 +239,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 customers,
                 groups,
                 new FeedHandler(coordinator, customers, groups),
-                new OperatorHandler(state, log, environment, configChanges, reader),
+                new OperatorHandler(state, log, environment, configChanges, reader, notices.getRelayedOutages()),
                 notices,
                 outages,
                 terminations,

@@ -6,6 +6,7 @@ import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.config.ConfigEditor;
+import io.bwbroker.core.disruption.RelayedOutages;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.core.state.ConfigChanges;
 import io.bwbroker.core.state.DomainState;
@@ -26,7 +27,8 @@ record OperatorHandler(
         LeaderLog log,
         BrokerEnvironment environment,
         ConfigChanges configChanges,
-        StoreReader reader) {
+        StoreReader reader,
+        RelayedOutages relayedOutages) {
 
     void changeConfig(String actor, ConfigChange change, PendingCall<DomainConfig> call) {
         String neighbourId = findDisconnectedDomain(change);
@@ -35,6 +37,7 @@ record OperatorHandler(
                             state,
                             reader,
                             environment,
+                            relayedOutages,
                             neighbourId,
                             change.hasRemoveLink()
                                     ? ImmutableSet.copyOf(

@@ -146,6 +146,7 @@ public final class NoticeSender {
     private final SignalBatches receivedNotices;
 
     private final Map<NoticeKey, Notice> notices = new HashMap<>();
+    private final RelayedOutages relayedOutages = new RelayedOutages();
     private BiPredicate<LocalAttempt, Disruption> settledWithoutUpstream = (_, _) -> false;
 
     /** The origin records nothing while {@code recording} is false. An owner answers {@code VERIFY} only while {@code admitting}. */
@@ -169,6 +170,10 @@ public final class NoticeSender {
     /** This domain answers the termination of an attempt that passes {@code check} in place of the origin. */
     void setSettlementCheck(BiPredicate<LocalAttempt, Disruption> check) {
         settledWithoutUpstream = check;
+    }
+
+    public RelayedOutages getRelayedOutages() {
+        return relayedOutages;
     }
 
     /** Called when any domain has recovered, because its outages or this origin's copies of them may be out of date. */
@@ -258,6 +263,10 @@ public final class NoticeSender {
     /** The origin ignores a notice until its feeds are migrated, because it would deposit the settings of an incomplete feed. */
     void relayNotice(LocalAttempt local, Disruption disruption) {
         if (!local.isOrigin()) {
+            if (!Disruptions.isTermination(disruption)
+                    && !disruption.getDomain().equals(local.getDomain())) {
+                relayedOutages.addNotice(local, disruption);
+            }
             environment.sendSignal(
                     local.getUpstreamDomain(),
                     createSignal(Signal.Type.DISRUPTED, local, disruption).build());
@@ -281,6 +290,9 @@ public final class NoticeSender {
 
     private void relayAnswer(LocalAttempt local, Disruption disruption, String replacementId) {
         if (!disruption.getDomain().equals(state.getDomainId())) {
+            if (!disruption.getDeferred()) {
+                relayedOutages.removeNotice(local, disruption);
+            }
             environment.sendSignal(
                     local.getDownstreamDomain(),
                     createSignal(Signal.Type.NOTED, local, disruption)

@@ -23,6 +23,7 @@ import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Termination;
 import io.bwbroker.proto.WriteOffResult;
@@ -213,7 +214,7 @@ public final class TerminationHandler {
     }
 
     void writeOffHold(String actor, LocalAttempt local, Disruption disruption) {
-        participant.writeOffHold(local);
+        participant.writeOffHold(local, disruption);
         // An origin that has decided on this hold would otherwise repeat its COMMIT for good.
         startTermination(actor, local, disruption);
     }
@@ -293,7 +294,12 @@ public final class TerminationHandler {
             awaitCompletion(reservationId, call);
             return;
         }
-        reader.readHistory(history -> history.findLiveHolds(reservationId, disruption.getStartS()), holds -> {
+        reader.readHistory(history -> history.findLiveHolds(reservationId, disruption.getStartS()), liveHolds -> {
+            // A release during the read has come first.
+            List<Hold> holds = liveHolds.stream()
+                    .filter(hold -> !Objects.requireNonNull(log.findAttemptRecord(hold.getAttempt()))
+                            .hasReleasedAtS())
+                    .toList();
             Termination stored = log.findTermination(reservationId);
             // The stored one may be the write-off of an earlier attempt's hold.
             if (!holds.isEmpty()
@@ -360,10 +366,12 @@ public final class TerminationHandler {
     }
 
     void startTermination(String actor, LocalAttempt local, Disruption disruption) {
+        boolean unconfirmed = Disruptions.isWriteOff(disruption, state.getDomainId(), local.getUpstreamDomain())
+                && participant.isUnacknowledged(local);
         Termination termination = Termination.newBuilder()
                 .setReservationId(local.getReservationId())
                 .setAttempt(local.key())
-                .setDisruption(disruption)
+                .setDisruption(unconfirmed ? Disruptions.markUnconfirmed(disruption, local.getStartS()) : disruption)
                 .setActor(actor)
                 .build();
         // No other domain may act on a termination that a failover can lose. The order of a write-off is durable

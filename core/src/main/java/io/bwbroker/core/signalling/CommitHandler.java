@@ -78,6 +78,7 @@ record CommitHandler(
         }
         participation.receipts = receipts;
         participation.newlyCommitted = true;
+        sender.markUnacknowledged(participation.local);
         participation.downstreamOffers = downstreamOffers;
         participation.revocable = false;
         participation.lastActivityMs = environment.getMonotonicMs();
@@ -139,7 +140,7 @@ record CommitHandler(
         Participation participation = findCommitted(local);
         if (participation != null) {
             participations.remove(local);
-            participation.entry.runWhenDurable(() -> sender.sendUpstream(local, Signal.Type.COMMITTED));
+            participation.entry.runWhenDurable(() -> sender.sendCommitted(local));
         }
     }
 

@@ -151,9 +151,10 @@ final class HoldHandler {
     }
 
     /** The tombstone keeps a {@code COMMIT} from ever being acknowledged, so the attempt is never confirmed. */
-    void writeOff(Participation participation) {
+    void writeOff(Participation participation, String reason) {
         participations.remove(participation.local);
-        refusals.replaceHoldWithTombstone(participation.local, participation.hold.getSeq(), Limits.WRITE_OFF_RULE);
+        refusals.replaceHoldWithTombstone(
+                participation.local, participation.hold.getSeq(), Limits.WRITE_OFF_RULE, reason);
         abortIfWrittenOff(participation.local);
         refusals.answerIfResolved(participation.local, Signal.Type.REFUSED);
         scheduleQueueCheck();
@@ -300,7 +301,7 @@ final class HoldHandler {
         if (participation.revocable || (local.isOrigin() && !participation.recovering)) {
             log.append(LogRecord.newBuilder().setAbortHold(holdSeq));
         } else {
-            refusals.replaceHoldWithTombstone(local, holdSeq, "");
+            refusals.replaceHoldWithTombstone(local, holdSeq, "", "the attempt was aborted");
         }
         scheduleQueueCheck();
     }

@@ -81,7 +81,7 @@ public final class Participant implements NeighbourListener {
         Admitter admitter = new Admitter(state, log, clockGuard, environment, options, signer, participations);
         sender = new SignalSender(log, scheduler, environment, origin);
         RefusalRecorder refusals = new RefusalRecorder(log, decisions, sender, environment);
-        releases = new ReleaseHandler(state, log, clockGuard, environment, sender, sealer);
+        releases = new ReleaseHandler(state, log, reader, clockGuard, environment, sender, sealer);
         holds = new HoldHandler(
                 participations, log, decisions, scheduler, admitter, sender, signer, refusals, receipts, releases);
         votes = new VoteCollector(participations, log, holds, refusals);
@@ -216,9 +216,14 @@ public final class Participant implements NeighbourListener {
         holds.setOverlapListener(listener);
     }
 
-    /** Gives up the hold of {@code local}, which does not originate here. */
-    public void writeOffHold(LocalAttempt local) {
-        holds.writeOff(Objects.requireNonNull(participations.find(local.getAttemptKey())));
+    /** Gives up the hold of {@code local}, which does not originate here. Its refusal has the reason of {@code writeOff}. */
+    public void writeOffHold(LocalAttempt local, Disruption writeOff) {
+        holds.writeOff(Objects.requireNonNull(participations.find(local.getAttemptKey())), writeOff.getReason());
+    }
+
+    /** As {@link SignalSender#isUnacknowledged}. */
+    public boolean isUnacknowledged(LocalAttempt local) {
+        return sender.isUnacknowledged(local);
     }
 
     /** Frees the allocations that {@code hold} replaces or shares load with, for a commit that is recovered. */
@@ -402,8 +407,12 @@ public final class Participant implements NeighbourListener {
             case CLEAR -> probes.onClear(local, signal);
             case PROBE_REFUSED -> probes.onProbeRefused(local, signal.getRefusal());
             case BLOCKED, BUSY, OVERLOADED, QUEUED, UNREACHABLE -> {
-                probes.forgetProbe(local, signal.getType());
-                sender.sendUpstream(local, signal);
+                if (signal.getType() == Signal.Type.QUEUED && signal.getReleaseTimesSCount() > 0) {
+                    releases.onProgress(local, signal.getReleaseTimesSList());
+                } else {
+                    probes.forgetProbe(local, signal.getType());
+                    sender.sendUpstream(local, signal);
+                }
             }
             case DISRUPTED, NOTED, VERIFY, TYPE_UNSPECIFIED, UNRECOGNIZED ->
                 throw new IllegalArgumentException("type=" + signal.getType());
@@ -429,7 +438,7 @@ public final class Participant implements NeighbourListener {
     /** An upstream domain has written the attempt off. This one may have forwarded {@code COMMIT} before a failover lost its own record. */
     private void onWrittenOff(LocalAttempt local, Disruption writeOff) {
         if (findHold(local) != null) {
-            writeOffHold(local);
+            writeOffHold(local, writeOff);
         }
         terminate(local, writeOff);
         releases.answerIfAborted(local, writeOff);

@@ -44,12 +44,12 @@ record RefusalRecorder(LeaderLog log, DecisionFactory decisions, SignalSender se
     }
 
     /** Drops the hold in the same record, and sends no answer. */
-    void replaceHoldWithTombstone(LocalAttempt local, long holdSeq, String rule) {
+    void replaceHoldWithTombstone(LocalAttempt local, long holdSeq, String rule, String detail) {
         log.append(LogRecord.newBuilder()
                 .setDecision(DecisionRecord.newBuilder()
                         .setAttempt(local.key())
                         .setAbortedHoldSeq(holdSeq)
-                        .setRefusal(local.createRefusal(Refusal.Reason.TIMEOUT, "the attempt was aborted")
+                        .setRefusal(local.createRefusal(Refusal.Reason.TIMEOUT, detail)
                                 .setRule(rule))));
     }
 

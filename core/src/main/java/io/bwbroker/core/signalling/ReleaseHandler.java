@@ -14,6 +14,7 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
@@ -48,6 +49,7 @@ import org.jspecify.annotations.Nullable;
 record ReleaseHandler(
         DomainState state,
         LeaderLog log,
+        StoreReader reader,
         ClockGuard clockGuard,
         BrokerEnvironment environment,
         SignalSender sender,
@@ -257,7 +259,9 @@ record ReleaseHandler(
                     .build();
             List<Disruption> disruptions = collectDisruptions(local, released.build(), signal, /* terminable= */ true);
             attemptRecord = freeAllocation(local, released, disruptions, List.of(), null, LogRecord.newBuilder());
-        } else if (attemptRecord.getCreditPending() && Disruptions.isWriteOff(termination)) {
+        } else if (attemptRecord.getCreditPending()
+                && Disruptions.isWriteOff(termination)
+                && !reportsProgress(local, attemptRecord)) {
             attemptRecord = storeIfChanged(attemptRecord, addWriteOff(attemptRecord, termination));
         }
         continueRelease(local, attemptRecord);
@@ -272,7 +276,45 @@ record ReleaseHandler(
                                 writeOff, local.attempt().getStartS()))));
     }
 
-    /** Neither side of a dead carrier knows whether the other has seen the release, so both credit it as a termination. */
+    /** Returns whether {@code released} has a pending credit that follows from the offers' tiers alone. */
+    private static boolean isPendingPlainRelease(AttemptRecord released) {
+        return released.getCreditPending()
+                && !released.getCreditDeferred()
+                && released.hasReplacementAttempt()
+                && released.getReplacementAttempt().isEmpty()
+                && released.getDisruptionsCount() == 0;
+    }
+
+    /** Returns whether the domain before the upstream neighbour is told that the release has crossed that neighbour. */
+    private static boolean reportsProgress(LocalAttempt local, AttemptRecord released) {
+        return local.index() >= 2 && isPendingPlainRelease(released);
+    }
+
+    /** {@code releaseTimesS} are those of the next domain, or of the next two. */
+    void onProgress(LocalAttempt local, List<Long> releaseTimesS) {
+        reader.runWhenResident(local.getAttemptRecordKey(), () -> {
+            AttemptRecord pending = log.findAttemptRecord(local.key());
+            if (pending == null || !isPendingPlainRelease(pending)) {
+                return;
+            }
+            if (releaseTimesS.size() > 1) {
+                storeIfChanged(
+                        pending, pending.toBuilder().setReleaseCrossed(true).build());
+            } else if (!local.isOrigin()) {
+                sendProgress(local, List.of(pending.getReleasedAtS(), releaseTimesS.getFirst()));
+            }
+        });
+    }
+
+    /** It is a {@code QUEUED}, because earlier releases reject a new type and would take a {@code RELEASED} for the answer. */
+    private void sendProgress(LocalAttempt local, List<Long> releaseTimesS) {
+        Signal progress = createSignal(Signal.Type.QUEUED, local)
+                .addAllReleaseTimesS(releaseTimesS)
+                .build();
+        log.runWhenAllDurable(() -> environment.sendSignal(local.getUpstreamDomain(), progress));
+    }
+
+    /** Unless both sides of a dead carrier know that the release has crossed it, both credit it as a termination. */
     private static AttemptRecord addWriteOff(AttemptRecord pending, Disruption writeOff) {
         List<Disruption> disruptions = new ArrayList<>(pending.getOutageCopiesList());
         boolean ended = pending.getHold().getAllocation().getEndS() <= writeOff.getStartS();
@@ -293,11 +335,10 @@ record ReleaseHandler(
                 return;
             }
         } else if (writeOff != null) {
-            presumeCredits(
-                    local,
-                    addWriteOff(attemptRecord, writeOff).toBuilder()
-                            .setReleasePresumed(true)
-                            .build());
+            AttemptRecord presumed = attemptRecord.getReleaseCrossed() && isPendingPlainRelease(attemptRecord)
+                    ? attemptRecord
+                    : addWriteOff(attemptRecord, writeOff);
+            presumeCredits(local, presumed.toBuilder().setReleasePresumed(true).build());
         } else if (local.isLast()) {
             appendCredit(local, attemptRecord, Signal.getDefaultInstance());
         } else if (isBorderClosed(local.getDownstreamDomain())) {
@@ -308,6 +349,9 @@ record ReleaseHandler(
         if (!local.isLast() && writeOff == null) {
             sender.reportIfUnreachable(local);
             sendRelease(local, attemptRecord);
+            if (reportsProgress(local, attemptRecord)) {
+                sendProgress(local, List.of(attemptRecord.getReleasedAtS()));
+            }
         }
     }
 
@@ -512,6 +556,7 @@ record ReleaseHandler(
         boolean allEqual = downstreamTimesS.stream().allMatch(timeS -> timeS == pending.getReleasedAtS());
         AttemptRecord credited = Billing.addDownstreamCredits(pending, answer.getExtraCreditsMicrosList())
                 .clearCreditPending()
+                .clearReleaseCrossed()
                 .addAllDownstreamReleasedAtS(allEqual ? List.of() : downstreamTimesS)
                 .build();
         ReleaseReceipt.Builder receipt = local.isLast() ? describeCause(local, credited) : ReleaseReceipt.newBuilder();
@@ -688,6 +733,7 @@ record ReleaseHandler(
     }
 
     private ReleaseRecord createCreditRecord(LocalAttempt local, AttemptRecord attemptRecord) {
+        sender.forgetCommit(local);
         LedgerEntry credit = Billing.createCredit(
                 state.getHeader().getCreditCount() + 1, attemptRecord, environment.getDomainTimeMs());
         log.getOpenEntry()

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.PeerSignal;
+import io.bwbroker.core.model.codec.AttemptKey;
 import io.bwbroker.core.model.codec.AttemptSignal;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.codec.ReceiptList;
@@ -36,6 +37,9 @@ final class SignalSender {
     private final Set<String> connectedNeighbours = new HashSet<>();
     private final Map<String, Long> disconnectionTimesMs = new HashMap<>();
 
+    /** The attempts that this leader has committed, and for which it has neither sent {@code COMMITTED} nor written a credit. */
+    private final Set<AttemptKey> unacknowledgedCommits = new HashSet<>();
+
     SignalSender(LeaderLog log, Scheduler scheduler, BrokerEnvironment environment, OriginListener origin) {
         this.log = log;
         this.scheduler = scheduler;
@@ -57,6 +61,30 @@ final class SignalSender {
 
     void sendUpstream(LocalAttempt local, Signal.Type type, Refusal refusal) {
         sendUpstream(local, createSignal(type, local).setRefusal(refusal).build());
+    }
+
+    /** Called with the commit record, so that no other leader can have acknowledged {@code local}. */
+    void markUnacknowledged(LocalAttempt local) {
+        if (!local.isOrigin()) {
+            unacknowledgedCommits.add(local.getAttemptKey());
+        }
+    }
+
+    void forgetCommit(LocalAttempt local) {
+        unacknowledgedCommits.remove(local.getAttemptKey());
+    }
+
+    /** Returns true only if no {@code COMMITTED} of {@code local} has left this domain, so that no origin can have confirmed it. */
+    boolean isUnacknowledged(LocalAttempt local) {
+        return unacknowledgedCommits.contains(local.getAttemptKey());
+    }
+
+    /** Without a session the first acknowledgement waits for the repetition of {@code COMMIT}. */
+    void sendCommitted(LocalAttempt local) {
+        if (isConnected(local.getUpstreamDomain()) || !isUnacknowledged(local)) {
+            forgetCommit(local);
+            sendUpstream(local, Signal.Type.COMMITTED);
+        }
     }
 
     /** Sends a {@code BUSY} or {@code OVERLOADED} whose cause is load. */

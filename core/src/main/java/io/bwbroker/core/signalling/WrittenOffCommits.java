@@ -33,7 +33,7 @@ record WrittenOffCommits(DomainState state, LeaderLog log, SignalSender sender) 
         if (!attemptRecord.hasHold()) {
             Refusal refusal = attemptRecord.getRefusal();
             if (Disruptions.isWriteOff(refusal)) {
-                sendNotice(local, describeAbortedHold(local, refusal.getDomain()));
+                sendNotice(local, describeAbortedHold(local, refusal));
             } else if (!refusal.getDomain().equals(local.getDomain())) {
                 sendNotice(
                         local,
@@ -52,7 +52,7 @@ record WrittenOffCommits(DomainState state, LeaderLog log, SignalSender sender) 
             // The answer to the RELEASE shows whether the downstream domains have committed.
             return attemptRecord.getCreditPending() && findWriteOff(attemptRecord.getDisruptionsList()) != null;
         } else if (provesDownstreamCommits(attemptRecord)) {
-            log.runWhenAllDurable(() -> sender.sendUpstream(local, Signal.Type.COMMITTED));
+            log.runWhenAllDurable(() -> sender.sendCommitted(local));
         } else {
             sendNotice(local, standing);
         }
@@ -88,8 +88,9 @@ record WrittenOffCommits(DomainState state, LeaderLog log, SignalSender sender) 
                 && !attemptRecord.getExtraCreditsMicrosList().contains(Limits.MAX_PRICE_MICROS);
     }
 
-    /** {@code domainId} has aborted its hold. It is this domain, or a downstream one whose refusal this domain has relayed. */
-    private Disruption describeAbortedHold(LocalAttempt local, String domainId) {
+    /** {@code tombstone} is that of this domain, or of a downstream one whose refusal this domain has relayed. */
+    private Disruption describeAbortedHold(LocalAttempt local, Refusal tombstone) {
+        String domainId = tombstone.getDomain();
         List<String> domainIds = local.attempt().getDomainsList();
         String upstreamId = domainId.equals(local.getDomain())
                 ? local.getUpstreamDomain()
@@ -98,7 +99,7 @@ record WrittenOffCommits(DomainState state, LeaderLog log, SignalSender sender) 
         return termination != null && Disruptions.isWriteOff(termination.getDisruption())
                 ? Disruptions.markUnconfirmed(
                         termination.getDisruption(), local.attempt().getStartS())
-                : createWriteOff(local, upstreamId, "a write-off has aborted the hold").toBuilder()
+                : createWriteOff(local, upstreamId, tombstone.getDetail()).toBuilder()
                         .setDomain(domainId)
                         .build();
     }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.ImmutableMap;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Event;
@@ -19,6 +21,7 @@ import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
+import io.bwbroker.proto.Termination;
 import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
@@ -100,29 +103,78 @@ class CreditTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void terminationThatRacesAReleaseSucceedsOnlyWithItsCredit(int delayMs) {
+        for (String domainId : CHAIN) {
+            scenario.reserve(domainId, scenario.createRequest(600));
+            ClientCall<Termination> termination = base.checker.callLeader(
+                    domainId,
+                    (node, callback) -> base.federation
+                            .getScheduler()
+                            .schedule(
+                                    1_000L * delayMs,
+                                    () -> node.execute(() -> node.getBroker()
+                                            .terminate(
+                                                    "operator",
+                                                    CheckedClient.getReservationId("d0", domainId),
+                                                    "unpaid",
+                                                    callback))));
+            scenario.startRelease(domainId);
+
+            assertThat(scenario.getNetMicros("d0", domainId) == 0)
+                    .as("the credit is that of the termination by %s", domainId)
+                    .isEqualTo(base.await(termination).getReply() instanceof Reply.Success);
+        }
+    }
+
+    /** money-29: d1 cannot tell this from a replacement whose {@code COMMIT} was delayed. */
     @Test
-    void falseReplacementBackdatesNoRefund() {
+    void expectedFailureClaimedReplacementOnAnotherPathBackdatesARefund() {
         removeTiers();
         Reservation feed = scenario.reserve("feed", scenario.createRequest(0));
         base.runForMs(1_800_000);
+
+        claimReplacement(
+                feed,
+                Envelope.parseAttempt(feed.getAttempt()).toBuilder()
+                        .clearDomains()
+                        .addAllDomains(List.of("d0", "t"))
+                        .clearLinks()
+                        .addLinks("in"));
+
+        assertThat(scenario.listCredits("d1", "feed"))
+                .singleElement()
+                .returns(scenario.computeUsageMicros("d1", 3_600), LedgerEntry::getAmountMicros)
+                .returns(feed.getAttempt(), LedgerEntry::getDisruptedAttempt);
+    }
+
+    /** Sends d1 a {@code RELEASE} of {@code feed} as of its start, which names a {@code replacement} that no domain has. */
+    private void claimReplacement(Reservation feed, Attempt.Builder replacement) {
         Signal release = Signal.newBuilder()
                 .setType(Signal.Type.RELEASE)
                 .setAttempt(feed.getAttempt())
                 .setReleasedAtS(feed.getStartS())
-                .setReplacementAttempt(Envelope.parseAttempt(feed.getAttempt()).toBuilder()
-                        .setDomains(1, "t")
-                        .build()
-                        .toByteString())
+                .setReplacementAttempt(replacement.build().toByteString())
                 .build();
-        long unusedS = feed.getEndS() - scenario.getNowS();
-
         base.federation
                 .getNetwork()
                 .deliver(
                         new Envelope("d0", "d1", release),
                         base.federation.getDomain("d1").getLeader());
-
         base.runForMs(100);
+    }
+
+    @Test
+    void falseReplacementBackdatesNoRefund() {
+        removeTiers();
+        Reservation feed = scenario.reserve("feed", scenario.createRequest(0));
+        base.runForMs(1_800_000);
+        long unusedS = feed.getEndS() - scenario.getNowS();
+
+        claimReplacement(
+                feed, Envelope.parseAttempt(feed.getAttempt()).toBuilder().setDomains(1, "t"));
+
         for (String domainId : CHAIN.subList(1, CHAIN.size())) {
             assertThat(scenario.listCredits(domainId, "feed").getFirst().getAmountMicros())
                     .isCloseTo(scenario.computeUsageMicros(domainId, unusedS), within(1L));

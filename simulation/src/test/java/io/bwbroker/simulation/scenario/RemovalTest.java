@@ -17,7 +17,6 @@ import io.bwbroker.simulation.federation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,16 +102,55 @@ class RemovalTest {
         chain.base.dropSignals("d1", "d0", Signal.Type.DISRUPTED);
         chain.declareOutage("d1", "cut", "l0", chain.getNowS(), chain.getNowS() + 3_600);
         chain.base.runForMs(20_000);
-        Supplier<Reply<DomainConfig>> removeLink = () -> chain.<DomainConfig>startCall(
-                        "d1", (broker, callback) -> broker.changeConfig("operator", LINK_REMOVAL.build(), callback))
-                .getReply();
 
-        expectConflict(removeLink.get(), "1 uncredited outages");
+        expectConflict(removeFirstLink(chain), "1 uncredited outages");
 
         chain.base.deliverAllSignals();
         chain.base.runForMs(20_000);
         assertThat(chain.listCredits("d0", "r")).hasSize(1);
-        assertThat(removeLink.get()).isInstanceOf(Reply.Success.class);
+        assertThat(removeFirstLink(chain)).isInstanceOf(Reply.Success.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void relayedOutageNoticeBlocksRemoval(boolean changesLeader) {
+        WriteOffScenario chain = startRelayedNotice();
+        if (changesLeader) {
+            chain.base.getGroup("d1").electLeader(0);
+            chain.base.runForMs(5_000);
+        }
+
+        expectConflict(removeFirstLink(chain), "1 uncredited outages");
+
+        chain.base.deliverAllSignals();
+        chain.base.runForMs(20_000);
+        assertThat(chain.listCredits("d0", "r")).hasSize(1);
+        assertThat(removeFirstLink(chain)).isInstanceOf(Reply.Success.class);
+    }
+
+    @Test
+    void relayedOutageNoticeOfAWrittenOffOriginDoesNotBlockRemoval() {
+        WriteOffScenario chain = startRelayedNotice();
+        chain.base.stop("d0");
+        chain.writeOff("d1", "d0");
+
+        assertThat(removeFirstLink(chain)).isInstanceOf(Reply.Success.class);
+    }
+
+    /** Returns after the end of a reservation whose outage in d3 has reached d1, but not the origin. */
+    private static WriteOffScenario startRelayedNotice() {
+        WriteOffScenario chain = new WriteOffScenario();
+        chain.reserve("r", chain.createRequest(0).setDurationS(10));
+        chain.base.dropSignals("d1", "d0", Signal.Type.DISRUPTED);
+        chain.declareOutage("d3", "cut", "d3-destination", chain.getNowS(), chain.getNowS() + 3_600);
+        chain.base.runForMs(20_000);
+        return chain;
+    }
+
+    private static Reply<DomainConfig> removeFirstLink(WriteOffScenario chain) {
+        return chain.<DomainConfig>startCall(
+                        "d1", (broker, callback) -> broker.changeConfig("operator", LINK_REMOVAL.build(), callback))
+                .getReply();
     }
 
     @Test

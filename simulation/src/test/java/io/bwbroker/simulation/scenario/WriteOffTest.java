@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.ImmutableMap;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Path;
@@ -18,6 +20,7 @@ import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
 import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
+import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,6 +134,26 @@ class WriteOffTest {
     }
 
     @Test
+    void relayedWriteOffHasTheReasonOfItsOperator() {
+        stallCommit("d0", "d1");
+        base.stop("d1");
+        scenario.writeOff("d2", "d1");
+        base.federation
+                .getNetwork()
+                .setInterceptor(envelope -> envelope.matches("d0", "d1", Signal.Type.COMMIT)
+                        || envelope.matches("d2", "d1", Signal.Type.DISRUPTED));
+        scenario.restart("d1");
+
+        base.dropSignals("d2", "d1", Signal.Type.DISRUPTED);
+        base.runForMs(5_000);
+
+        assertThat(scenario.getReservation("feed").getDisruptionsList())
+                .singleElement()
+                .returns("d2", Disruption::getDomain)
+                .returns("insolvent", Disruption::getReason);
+    }
+
+    @Test
     void restoredRequestEndsAtAWrittenOffHold() {
         stallCommit("d0", "d1");
         Snapshot snapshot = base.createSnapshot("d0");
@@ -207,6 +230,81 @@ class WriteOffTest {
 
         assertCreditsEqualLedgers("moved", List.of("d0", "d2", "d3"));
         assertCreditsEqualLedgers("released", List.of("d0", "d2", "d3"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void commitThatWasNeverAcknowledgedIsCreditedInFull(boolean lastAnswers, boolean terminated) {
+        base.dropSignals("d3", "d2", Signal.Type.COMMITTED);
+        scenario.startRequest("feed", scenario.createRequest(-600));
+        base.runForMs(20_000);
+        base.stop("d1");
+        if (lastAnswers) {
+            base.deliverAllSignals();
+            Signal committed = Signal.newBuilder()
+                    .setType(Signal.Type.COMMITTED)
+                    .setAttempt(scenario.getReservation("feed").getAttempt())
+                    .build();
+            base.federation
+                    .getNetwork()
+                    .deliver(
+                            new Envelope("d3", "d2", committed),
+                            base.federation.getDomain("d2").getLeader());
+        }
+        if (terminated) {
+            base.await(scenario.startTermination("d2", "feed"));
+        }
+
+        scenario.writeOff("d0", "d1");
+        scenario.writeOff("d2", "d1");
+
+        assertThat(scenario.getReservation("feed").getNeverConfirmed()).isTrue();
+        assertCreditsEqualLedgers("feed", List.of("d0", "d2", "d3"));
+        base.deliverAllSignals();
+        scenario.restart("d1");
+        assertEndedWithoutCharge("feed");
+    }
+
+    @Test
+    void commitThatWasAcknowledgedInALaterSessionKeepsTheDeliveredTime() {
+        base.dropSignals("d3", "d2", Signal.Type.COMMITTED);
+        scenario.startRequest("feed", scenario.createRequest(-600));
+        base.stop("d1");
+        base.deliverAllSignals();
+        scenario.restart("d1");
+        assertThat(scenario.getReservation("feed").getPhase()).isEqualTo(Phase.CONFIRMED);
+
+        base.stop("d1");
+        scenario.writeOff("d2", "d1");
+
+        assertThat(scenario.getNetMicros("d3", "feed")).isGreaterThan(scenario.computeUsageMicros("d3", 600));
+    }
+
+    /** The last domain has credited by its tiers, or has yet to receive the release. */
+    @ParameterizedTest
+    @CsvSource({"d3, d2, RELEASED, false", "d2, d3, RELEASE, false", "d3, d2, RELEASED, true", "d2, d3, RELEASE, true"})
+    void releaseThatHasCrossedTheDeadCarrierIsCreditedByTheTiers(
+            String from, String to, Signal.Type droppedType, boolean changesLeaders) {
+        scenario.reserve("feed", scenario.createRequest(600));
+        base.dropSignals(from, to, droppedType);
+        scenario.startRelease("feed");
+        base.stop("d1");
+        if (changesLeaders) {
+            List.of("d0", "d2").forEach(id -> base.getGroup(id).electLeader(0));
+            base.runForMs(1_000);
+        }
+
+        scenario.writeOff("d0", "d1");
+        scenario.writeOff("d2", "d1");
+        base.deliverAllSignals();
+        base.runForMs(5_000);
+
+        assertCreditsEqualLedgers("feed", List.of("d0", "d2", "d3"));
+        base.runForMs(120_000);
+        scenario.restart("d1");
+        assertCreditsEqualLedgers("feed", CHAIN);
+        assertThat(Reservations.sumCreditsMicros(scenario.getReservation("feed")))
+                .isZero();
     }
 
     @Test

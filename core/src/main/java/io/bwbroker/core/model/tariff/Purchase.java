@@ -21,6 +21,8 @@ public record Purchase(Offer offer, Block block) {
 
     private static final int MAX_OFFER_PARTS_BYTES = 4 << 10;
 
+    private static final BigInteger HUNDRED = BigInteger.valueOf(100);
+
     public Purchase(Offer offer, Allocation allocation) {
         this(offer, PricedParts.createBlock(allocation.getStartS(), allocation.getEndS(), allocation.getMbps()));
     }
@@ -37,9 +39,7 @@ public record Purchase(Offer offer, Block block) {
 
     /** Returns the usage price of {@code blocks}, which are disjoint and lie within this purchase, rounded down. */
     public long computeUsageMicros(List<Block> blocks) {
-        List<PricedPart> parts = offer.getPartsCount() > 0
-                ? offer.getPartsList()
-                : List.of(PricedPart.newBuilder().addBlocks(block).addRates(1).build());
+        List<PricedPart> parts = offer.getPartsCount() > 0 ? offer.getPartsList() : listUniformParts();
         List<PricedPart> selected = blocks.stream()
                 .flatMap(bounds -> PricedParts.clipParts(parts, bounds).stream())
                 .toList();
@@ -53,14 +53,33 @@ public record Purchase(Offer offer, Block block) {
             return computeRefundMicros(block, releasedAtS);
         }
         // A neighbour of format version 3 must get the same micros, so this does not round through a share.
-        BigInteger hundred = BigInteger.valueOf(100);
+        return computeRefundableCentimicros(releasedAtS)
+                .multiply(BigInteger.valueOf(unused.getEndS() - unused.getStartS()))
+                .divide(BigInteger.valueOf(block.getEndS() - block.getStartS()).multiply(HUNDRED))
+                .longValueExact();
+    }
+
+    /** Returns hundredths of a micro for the whole of an offer without parts. */
+    private BigInteger computeRefundableCentimicros(long releasedAtS) {
         return BigInteger.valueOf(offer.getUsageMicros())
                 .multiply(BigInteger.valueOf(getRefundPercent(offer.getRefundTiersList(), releasedAtS)))
                 .min(BigInteger.valueOf(offer.getUsageMicros() - offer.getCarriedMicros())
-                        .multiply(hundred))
-                .multiply(BigInteger.valueOf(unused.getEndS() - unused.getStartS()))
-                .divide(BigInteger.valueOf(block.getEndS() - block.getStartS()).multiply(hundred))
+                        .multiply(HUNDRED));
+    }
+
+    /** Returns what an offer without parts retains of {@code kept}. An origin of format version 3 states a cost with this rounding. */
+    private long computeRetainedMicros(Block kept, long takeoverS) {
+        long retainedMicros = BigInteger.valueOf(offer.getUsageMicros())
+                .multiply(HUNDRED)
+                .subtract(computeRefundableCentimicros(takeoverS))
+                .divide(HUNDRED)
                 .longValueExact();
+        List<PricedPart> parts = listUniformParts();
+        return computeShareMicros(retainedMicros, parts, PricedParts.clipParts(parts, kept), _ -> WHOLE_SHARE);
+    }
+
+    private List<PricedPart> listUniformParts() {
+        return List.of(PricedPart.newBuilder().addBlocks(block).addRates(1).build());
     }
 
     private long computeRefundMicros(Block bounds, long releasedAtS) {
@@ -117,6 +136,7 @@ public record Purchase(Offer offer, Block block) {
             parts.addAll(selectLowerPrice(
                     part.toBuilder().setCarriedShare(carriedShare).build(), presentTerms));
         }
+        long keptMicros = PricedParts.computeUsageMicros(parts).longValueExact();
         PricedParts.subtractBlock(replacement.block, kept).forEach(added -> parts.addAll(presentTerms.apply(added)));
         long usageMicros = PricedParts.computeUsageMicros(parts).longValueExact();
         boolean sameTiers =
@@ -124,7 +144,10 @@ public record Purchase(Offer offer, Block block) {
         return Offer.newBuilder()
                 .setPriceMicros(usageMicros + Math.min(getFeeMicros(offer), getFeeMicros(replacement.offer)))
                 .setUsageMicros(usageMicros)
-                .setCarriedMicros(computeShareMicros(usageMicros, parts, parts, PricedPart::getCarriedShare))
+                .setCarriedMicros(
+                        disrupted || offer.getPartsCount() > 0
+                                ? computeShareMicros(usageMicros, parts, parts, PricedPart::getCarriedShare)
+                                : Math.min(keptMicros, computeRetainedMicros(kept, takeoverS)))
                 .addAllRefundTiers(
                         sameTiers ? parts.getFirst().getRefundTiersList() : replacement.offer.getRefundTiersList())
                 .addAllParts(compactParts(parts, domainCount))

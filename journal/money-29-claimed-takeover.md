@@ -1,0 +1,12 @@
+# money-29: a neighbour can claim a takeover that nobody can verify (open)
+
+**Found by** a model reviewer of the third fix of [money-12](money-12-delayed-commit.md).
+
+**Symptom.** A `RELEASE` that names a replacement on another path gets the tiers' refund back to the claimed arrival, also for delivered time. `reconcile` reports a `claimed_disruption`.
+
+**Cause.** The domains behind the last one that both paths share have no record of the replacement.
+
+**Why it stays open.** Take a run in which the replacement's commit is delayed for some time, and one in which the upstream neighbour invents it after that time. Every signal on the old path comes from that neighbour, so
+these domains see the same in both. They must refund in the first, or a second is charged twice. Any bound on the claim is a bound on the delay of a commit, which has none. A signature of the origin would not help, because the origin gains from the claim.
+
+**Test.** `CreditTest.expectedFailureClaimedReplacementOnAnotherPathBackdatesARefund`.
