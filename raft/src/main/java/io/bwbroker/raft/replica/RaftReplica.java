@@ -101,7 +101,7 @@ public final class RaftReplica implements Replica {
         unanimousElection = new UnanimousElection(environment, engine, links, guard);
         ResyncBarriers barriers = new ResyncBarriers(environment.memberCount(), log, engine);
         LogCompactor compactor = new LogCompactor(environment, options, clock, storage, applier, links, termHistory);
-        exporter = new StoreExporter(environment, options, clock, storage.store(), applier, links);
+        exporter = new StoreExporter(environment, options, clock, storage.store(), applier, links, this::isStateUsable);
         StoreImporter importer = new StoreImporter(environment, clock, storage, applier, engine, links);
         LostLeaderDetector lostLeaderDetector = new LostLeaderDetector(environment, options, clock, engine, links);
         maintenance = new Maintenance(

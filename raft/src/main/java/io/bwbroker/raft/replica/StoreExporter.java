@@ -9,6 +9,7 @@ import io.bwbroker.raft.storage.StoreSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a snapshot of the store to members that import it, one chunk per request. */
@@ -41,6 +42,9 @@ final class StoreExporter {
     private final ReplicaStore store;
     private final EntryApplier applier;
     private final MemberLinks links;
+    /** Whether the store is complete and belongs to the group's history. */
+    private final BooleanSupplier stateUsable;
+
     private final List<Export> exports = new ArrayList<>();
 
     StoreExporter(
@@ -49,13 +53,15 @@ final class StoreExporter {
             ReplicaClock clock,
             ReplicaStore store,
             EntryApplier applier,
-            MemberLinks links) {
+            MemberLinks links,
+            BooleanSupplier stateUsable) {
         this.environment = environment;
         this.options = options;
         this.clock = clock;
         this.store = store;
         this.applier = applier;
         this.links = links;
+        this.stateUsable = stateUsable;
     }
 
     void handleRequest(int memberIndex, ChunkRequest request) {
@@ -124,7 +130,7 @@ final class StoreExporter {
         // Without a leader, nothing else tells this member to apply that far, and the importer may be the only
         // electable one.
         applier.recordCommit(request.logStart());
-        if (!applier.isStoreComplete()
+        if (!stateUsable.getAsBoolean()
                 || applier.getPosition().offset() < request.logStart().offset()) {
             return null;
         }

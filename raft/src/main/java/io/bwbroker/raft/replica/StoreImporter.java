@@ -157,7 +157,9 @@ final class StoreImporter {
         ChunkResponse chunk = current.receivedChunk;
         LogPosition finalPosition = current.finalPosition;
         long chunkDelayMs = current.chunkDeadlineMs - clock.milliseconds();
-        if (current.failed || (chunk == null && finalPosition == null && chunkDelayMs <= 0)) {
+        if (current.failed
+                || (chunk == null && finalPosition == null && chunkDelayMs <= 0)
+                || (finalPosition != null && isOutsideHistory(finalPosition))) {
             if (current.storeImport != null) {
                 LOGGER.info("Abandoned the import from member {}", current.sourceIndex);
                 current.storeImport.cancel();
@@ -187,6 +189,18 @@ final class StoreImporter {
         current.installing = true;
         current.pendingWrite = openImport(current).install(finalPosition);
         return 0;
+    }
+
+    /** A source that has not yet noticed its divergence can send a store whose last entry the group never committed. */
+    private boolean isOutsideHistory(LogPosition position) {
+        OffsetAndEpoch start = log.earliestSnapshotId().orElseThrow();
+        if (position.offset() <= start.offset()) {
+            return position.offset() == start.offset() && position.term() != start.epoch();
+        }
+        return !log.containsPosition(position)
+                && (engine.getHighWatermark() >= position.offset()
+                        || engine.getHighWatermark()
+                                > log.endOffsetForEpoch(position.term()).offset());
     }
 
     private ReplicaStore.Import openImport(Transfer current) {

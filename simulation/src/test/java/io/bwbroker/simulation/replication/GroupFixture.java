@@ -1,8 +1,11 @@
 package io.bwbroker.simulation.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.raft.replica.Replica;
 import io.bwbroker.raft.replica.ReplicaOptions;
+import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -24,8 +27,7 @@ final class GroupFixture {
     private int loadGeneration;
 
     GroupFixture(int memberCount, long seed, ReplicaOptions options) {
-        group = new SimulatedGroup<>(
-                memberCount, scheduler, seed, options, process -> new HistoryStateMachine(history, process.getStore()));
+        group = new SimulatedGroup<>(memberCount, scheduler, seed, options, this::createStateMachine);
     }
 
     /** Returns a group whose members are all ready. */
@@ -46,6 +48,10 @@ final class GroupFixture {
             properties.setProperty("bwbroker." + namesAndValues[index], namesAndValues[index + 1].toString());
         }
         return ReplicaOptions.fromProperties(properties);
+    }
+
+    private HistoryStateMachine createStateMachine(SimulatedProcess process) {
+        return new HistoryStateMachine(history, process.getStore(), group.getDisk(process.getIndex()));
     }
 
     int getCommittedCount() {
@@ -100,6 +106,34 @@ final class GroupFixture {
         return waitUntil(
                 "all members converge",
                 () -> group.findLeader() >= 0 && getRunningMembers().allMatch(this::isCurrent));
+    }
+
+    /**
+     * Requires a leader that commits, and that each member either has its entries or reports that the leader lacks its own.
+     * Then empties the disks of the latter, as their operator would, and requires equal members.
+     */
+    void resolveFork() {
+        startLoad(20);
+        scheduler.runFor(5000);
+        waitUntil("a member leads", () -> group.findLeader() >= 0);
+        HistoryStateMachine leader = group.getStateMachine(group.findLeader());
+        int expectedCount = Math.max(leader.getAppliedCount(), getCommittedCount()) + 100;
+        waitUntil("entries commit", () -> leader.getAppliedCount() >= expectedCount, 10 * TIMEOUT_MS);
+        stopLoad();
+        scheduler.runFor(2000);
+        List<Long> leaderValues = history.getAppliedValues(group.getDisk(group.findLeader()));
+        for (int index = 0; index < group.getMemberCount(); index++) {
+            int memberIndex = index;
+            if (!history.getAppliedValues(group.getDisk(index)).equals(leaderValues)) {
+                assertThat(group.getStatus(index).role()).as(describeMembers()).isEqualTo(Replica.Role.RECOVERING);
+                group.wipeDisk(index);
+                group.startMember(index);
+                waitUntil(
+                        "member " + index + " has resynced",
+                        () -> group.getStatus(memberIndex).ready());
+                assertThat(history.getAppliedValues(group.getDisk(index))).isEqualTo(leaderValues);
+            }
+        }
     }
 
     private boolean isCurrent(int index) {

@@ -9,8 +9,10 @@ import io.bwbroker.core.model.store.KeyValueStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 
@@ -24,11 +26,19 @@ final class HistoryStateMachine implements StateMachine {
         final List<Long> appliedValues = new ArrayList<>();
         final Set<Integer> termsWithLeader = new HashSet<>();
         long nextValue = 1;
+        private final Map<SimulatedDisk, List<Long>> appliedValuesByDisk = new HashMap<>();
         private boolean forkAllowed;
 
-        /** Ends the comparison of the members' entries, for a fault that makes the group lose some. */
+        /**
+         * Lets the members' entries differ, for a fault that makes the group lose some. Each member must still keep the
+         * entries that it has applied from its present disk.
+         */
         void allowFork() {
             forkAllowed = true;
+        }
+
+        List<Long> getAppliedValues(SimulatedDisk disk) {
+            return appliedValuesByDisk.computeIfAbsent(disk, _ -> new ArrayList<>());
         }
 
         /** Requires only the first {@code entryCount} entries to survive, and lets terms repeat. No member may be running. */
@@ -40,6 +50,7 @@ final class HistoryStateMachine implements StateMachine {
 
     private final History history;
     private final KeyValueStore store;
+    private final List<Long> localValues;
     private final Queue<Long> proposedValues = new ArrayDeque<>();
     private int appliedCount;
     private int restoreCount;
@@ -47,9 +58,10 @@ final class HistoryStateMachine implements StateMachine {
     private Urgency urgency = Urgency.NONE;
     private int entryBytes;
 
-    HistoryStateMachine(History history, KeyValueStore store) {
+    HistoryStateMachine(History history, KeyValueStore store, SimulatedDisk disk) {
         this.history = history;
         this.store = store;
+        localValues = history.getAppliedValues(disk);
     }
 
     int getAppliedCount() {
@@ -76,6 +88,9 @@ final class HistoryStateMachine implements StateMachine {
         if (!history.forkAllowed) {
             assertThat(values).isEqualTo(history.appliedValues.subList(0, values.size()));
         }
+        for (int index = 0; index < values.size(); index++) {
+            recordValue(localValues, index, values.get(index));
+        }
         appliedCount = values.size();
         restoreCount++;
     }
@@ -86,12 +101,10 @@ final class HistoryStateMachine implements StateMachine {
         if (leading) {
             assertThat(value).as("entry applied by the leader").isEqualTo(proposedValues.poll());
         }
-        if (appliedCount == history.appliedValues.size()) {
-            history.appliedValues.add(value);
-        } else if (!history.forkAllowed && history.appliedValues.get(appliedCount) != value) {
-            throw new AssertionError("entry at index=" + appliedCount + " has value=" + value + ", expected "
-                    + history.appliedValues.get(appliedCount));
+        if (!history.forkAllowed || appliedCount == history.appliedValues.size()) {
+            recordValue(history.appliedValues, appliedCount, value);
         }
+        recordValue(localValues, appliedCount, value);
         store.insert(createKey(appliedCount++), Int64Value.of(value));
     }
 
@@ -124,6 +137,15 @@ final class HistoryStateMachine implements StateMachine {
         long value = history.nextValue++;
         proposedValues.add(value);
         return ByteBuffer.allocate(entryBytes).putLong(value).array();
+    }
+
+    private static void recordValue(List<Long> values, int index, long value) {
+        if (index == values.size()) {
+            values.add(value);
+        } else if (values.get(index) != value) {
+            throw new AssertionError(
+                    "entry at index=" + index + " has value=" + value + ", expected " + values.get(index));
+        }
     }
 
     private static ByteString createKey(int index) {

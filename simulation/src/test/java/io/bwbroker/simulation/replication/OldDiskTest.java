@@ -211,6 +211,34 @@ class OldDiskTest {
         fixture.commitEntries(20);
     }
 
+    /** An emptied member asks the others in turn, so with some {@code leaderDistance} it first asks the former leader. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void emptiedMemberDoesNotImportTheStoreOfAFork(int leaderDistance) {
+        Map<Integer, SimulatedDisk> backups = copyFollowers(5, 1, GroupFixture.SMALL_CHECKPOINTS);
+        fixture.commitEntries(600);
+        rollBackFollowers(backups);
+        fixture.startLoad(2);
+        fixture.waitUntil("a member leads", () -> group.findLeader() >= 0);
+        int successor = (leader + leaderDistance) % 5;
+        SimulatedProcess process = group.getProcess(group.findLeader());
+        process.execute(() -> process.getReplica().transferLeadership(successor));
+        fixture.awaitRole(successor, Role.LEADER);
+        group.startMember(leader);
+        fixture.waitUntil("the log is compacted", () -> group.getDisk(successor).getLogStartOffset() > 0);
+        fixture.stopLoad();
+        assertThat(group.getStatus(leader).role()).isEqualTo(Role.RECOVERING);
+        int emptied = fixture.getFollower(fixture.getFollower(2) == leader ? 3 : 2);
+
+        group.wipeDisk(emptied);
+        group.startMember(emptied);
+
+        fixture.waitUntil(
+                "the emptied member has resynced",
+                () -> group.getStatus(emptied).ready());
+        fixture.resolveFork();
+    }
+
     @Test
     void singleMemberWhoseLogIsBehindItsProgressFileDoesNotStart() {
         fixture = GroupFixture.startGroup(1, 1);

@@ -35,6 +35,13 @@ class RandomFaultTest {
         new Run(seed, true).execute();
     }
 
+    /** Reverts one machine in the middle of the faults, which the other members may be unable to notice. */
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("getSeeds")
+    void memberKeepsAndReportsEntriesThatARevertedMachineHasLost(long seed) {
+        new Run(seed).executeWithRevertedMachine();
+    }
+
     @Test
     void seedReplaysExactly() {
         assertThat(new Run(4).execute()).isEqualTo(new Run(4).execute()).isNotEqualTo(new Run(11).execute());
@@ -51,6 +58,8 @@ class RandomFaultTest {
         private final SimulatedDisk[] backups;
         /** The member that lost its disk and has not yet caught up, or -1. */
         private int lostDiskIndex = -1;
+
+        private boolean diskLossAllowed = true;
 
         Run(long seed) {
             this(seed, false);
@@ -81,11 +90,7 @@ class RandomFaultTest {
         List<String> execute() {
             try {
                 fixture.startLoad(5 + random.nextInt(20));
-                for (int step = 0; step < FAULT_COUNT; step++) {
-                    injectFault();
-                    fixture.scheduler.runFor(random.nextInt(random.nextBoolean() ? 30 : 1000));
-                    trace.add(group.getMessageCount() + " " + fixture.getCommittedCount() + fixture.describeMembers());
-                }
+                injectFaults(FAULT_COUNT);
                 removeFaults();
                 fixture.commitEntries(20);
                 fixture.awaitConvergence();
@@ -97,15 +102,70 @@ class RandomFaultTest {
             return trace;
         }
 
+        void executeWithRevertedMachine() {
+            fixture.startLoad(5 + random.nextInt(20));
+            injectFaults(FAULT_COUNT / 2);
+            // The reverted machine is the one disk that may be lost.
+            int index = lostDiskIndex >= 0 ? lostDiskIndex : random.nextInt(memberCount);
+            diskLossAllowed = false;
+            if (random.nextBoolean()) {
+                revertMachine(index);
+            } else {
+                revertMachineBesideStaleMembers(index);
+            }
+            injectFaults(FAULT_COUNT / 2);
+            removeFaults();
+            fixture.resolveFork();
+        }
+
+        private void revertMachine(int index) {
+            fixture.history.allowFork();
+            group.restoreVolume(index, backups[index]);
+            group.startMember(index);
+        }
+
+        /** The reverted machine forms a majority with the members that have missed the latest entries. */
+        private void revertMachineBesideStaleMembers(int index) {
+            removeFaults();
+            fixture.scheduler.runFor(2000);
+            backups[index] = group.copyDisk(index);
+            int staleCount = (memberCount - 1) / 2;
+            IntStream.rangeClosed(1, staleCount)
+                    .forEach(distance -> group.crashMember((index + distance) % memberCount));
+            fixture.scheduler.runFor(1000 + random.nextInt(2000));
+            for (int distance = staleCount + 1; distance < memberCount; distance++) {
+                stopMember((index + distance) % memberCount, random.nextInt(4));
+            }
+            revertMachine(index);
+            IntStream.rangeClosed(1, staleCount)
+                    .forEach(distance -> group.startMember((index + distance) % memberCount));
+            fixture.scheduler.runFor(random.nextInt(6000));
+        }
+
+        private void stopMember(int index, int faultIndex) {
+            switch (faultIndex) {
+                case 0 -> group.crashMember(index);
+                case 1 -> group.cutPower(index);
+                case 2 -> group.pauseMember(index);
+                default -> group.isolateMember(index);
+            }
+        }
+
+        private void injectFaults(int faultCount) {
+            for (int step = 0; step < faultCount; step++) {
+                injectFault();
+                fixture.scheduler.runFor(random.nextInt(random.nextBoolean() ? 30 : 1000));
+                trace.add(group.getMessageCount() + " " + fixture.getCommittedCount() + fixture.describeMembers());
+            }
+        }
+
         private void injectFault() {
             int index =
                     group.findLeader() >= 0 && random.nextBoolean() ? group.findLeader() : random.nextInt(memberCount);
             int peerIndex = random.nextInt(memberCount);
-            switch (random.nextInt(extended ? 24 : 18)) {
-                case 0 -> group.crashMember(index);
-                case 1 -> group.cutPower(index);
-                case 2 -> group.pauseMember(index);
-                case 3 -> group.isolateMember(index);
+            int faultIndex = random.nextInt(extended ? 24 : 18);
+            switch (faultIndex) {
+                case 0, 1, 2, 3 -> stopMember(index, faultIndex);
                 case 4 -> group.blockTraffic(index, peerIndex);
                 case 5 -> group.resetConnection(index, peerIndex);
                 case 6 -> group.setDiskLatency(index, 1 + random.nextInt(80));
@@ -134,7 +194,7 @@ class RandomFaultTest {
             if (lostDiskIndex >= 0 && hasResynced(lostDiskIndex)) {
                 lostDiskIndex = -1;
             }
-            if (memberCount == 1 || (lostDiskIndex >= 0 && lostDiskIndex != index)) {
+            if (!diskLossAllowed || memberCount == 1 || (lostDiskIndex >= 0 && lostDiskIndex != index)) {
                 return false;
             }
             lostDiskIndex = index;

@@ -21,7 +21,9 @@ class SkewedSnapshotTest {
     private SimulatedGroup<HistoryStateMachine> group;
 
     static LongStream getSeeds() {
-        return LongStream.range(0, Long.getLong("bwbroker.replicationSeeds", 120));
+        // In seed 1483 the late member's snapshot follows an election.
+        return LongStream.concat(
+                LongStream.of(1483), LongStream.range(0, Long.getLong("bwbroker.replicationSeeds", 120)));
     }
 
     @ParameterizedTest(name = "seed={0}")
@@ -62,12 +64,7 @@ class SkewedSnapshotTest {
             fixture.scheduler.runFor(random.nextInt(4000));
         }
         fixture.waitUntil("a member has led", () -> !fixture.history.termsWithLeader.isEmpty());
-        fixture.scheduler.runFor(5000);
-
-        fixture.waitUntil("a member leads", () -> group.findLeader() >= 0);
-        HistoryStateMachine leader = group.getStateMachine(group.findLeader());
-        int expectedCount = leader.getAppliedCount() + 100;
-        fixture.waitUntil("entries commit", () -> leader.getAppliedCount() >= expectedCount);
+        fixture.resolveFork();
     }
 
     private SimulatedDisk[] takeSnapshotsAndStop(long seed) {
