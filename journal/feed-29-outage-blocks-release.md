@@ -17,6 +17,8 @@ origin's leader changes, or a transaction has over 256 notices, the feed is `ok`
 **A regression of that fix.** A model tester found that a group or revision could book a new backup or feed on the failed link, with the load that a sibling frees, although a
 working route had capacity. `Admitter` now ignores a sibling's replaced load if both overlap an outage. Excluding the link at the origin would miss access links and a late notice.
 
-**Still open.** A `DELETE` that splits a reservation buys its later part without `replaces`, so an outage there still gives 503. The owner cannot tell that part from a new feed.
+**The split.** A `DELETE` that splits a reservation buys its later part without `replaces`, so the owner could not tell that part from a new feed, and an outage
+there still gave 503. The origin now marks the replaced reservation as `split` in the context. The owner then lets a hold with the same end and bandwidth, and no earlier
+start, share its load. An owner or transit carrier that runs an earlier release drops the mark, so the call still gets 503 there.
 
-**Test.** `OutageReplacementTest`.
+**Test.** `OutageReplacementTest`, with `releaseThatSplitsAReservationKeepsTheOutageOfItsLaterPart` for the split.

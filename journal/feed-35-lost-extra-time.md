@@ -8,12 +8,20 @@ when its reservation was terminated or released by its own ID, and when a move m
 **Options.** The named reservation still has its first interval, but not the later cuts. Releasing that interval could cut the match, which is worse than
 releasing nothing. A longer list would grow every receipt.
 
-**Fix, in part.** Entries beyond the 32nd are merged into one that only marks their span, and the `DELETE` of an ID in that span gets 400.
+**First fix.** Entries beyond the 32nd are merged into one that only marks their span, and the `DELETE` of an ID in that span gets 400.
 
-**Still open.** At a termination or release, a booked reservation that carries some of the time was made to take the entry over. That passed its scenarios, and
-was withdrawn: no receipt or deposit has the entry, so a restore changed the row (seed 64 of `RestoreDifferentialTest`). In that seed the entry also covered
-another extension's own time. A next attempt must deposit the entry, and skip time that another entry covers. After a move by `adc90eb`, the released extension
-looks like one that a shortening has removed, for which 200 is right. Telling them apart needs a replay of the old revisions, which was not attempted.
+**A withdrawn attempt.** At a termination or release, a booked reservation that carries some of the time was made to take the entry over. No receipt or deposit
+had the entry, so a restore changed the row (seed 64 of `RestoreDifferentialTest`). In that seed the entry also covered another extension's own time.
+Keeping such entries in the feed's intent was considered too, but every cut of extra time would then need a second implementation.
 
-**Test.** `NamedPartTest.releaseOfExtraTimeBeyondTheListedOnesIsRejected`. `known-bugs/core/terminated_extension_keeps_extra_time.py` and
-`known-bugs/upgrade/release_of_moved_extra_time_does_nothing.py` are expected to fail.
+**Fix.** The same takeover, in `ExtraTimes.listAdopters`, with three differences. A recovery copies `extra_times` from the deposit. The entry ends where later
+extra time starts. It leaves out the interval of the ended reservation, or a repeated `DELETE` could cut a match that was moved over it. Two twins have the same
+fix: a shortening that releases the reservation with the entry and buys nothing, and a takeover during the commit of the adopter's replacement.
+
+A move by `adc90eb` is replayed from its stored revision, at the first `DELETE` or refund of the extension (`LegacyMove`). That needs the leg as the move has
+left it. If the feed has changed since, or the leg had gaps, the call gets 400 and releases nothing, because a guess could cut the match.
+
+**Limit.** The deposit is the only copy of an adopted entry. Without it, a recovery repeats the takeover from the release's receipt, on the reservations that have returned so far.
+
+**Test.** In `NamedPartTest`: `extraTimeOutlastsTheTerminationOfTheReservationThatListedIt`, `extraTimeOutlastsAShorteningThatReleasesTheReservationThatListedIt`
+and `releaseOfExtraTimeBeyondTheListedOnesIsRejected`. `LegacyMoveTest`. The simulation's `Outcomes` now lets a confirmed row gain the entries of other reservations, but no other change of the list.

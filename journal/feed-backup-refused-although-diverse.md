@@ -5,7 +5,13 @@
 **Cause.** feed-36: a new backup is one reservation, so it must avoid the paths of all the primary's parts at once. feed-37: a revision of `path` moves a backup
 only if that shares a link with the new path, whereas diversity also covers transit carriers.
 
-**Still open.** Neither was attempted. The first needs a backup that is split where the primary changes its path, at a setup fee for each part. The second needs
-the domains of the new path in `FeedPlanner`.
+**Options for feed-36.** Always splitting the backup costs a setup fee for each part, also where a third route would do. Splitting only if the directory has no
+third route would still refuse a backup if that route is full or unreachable.
 
-**Test.** `known-bugs/clients/backup_refused_after_partial_reroute.py` and `known-bugs/core/path_revision_refused_beside_backup.py` are expected to fail.
+**Fix.** feed-36: if a gap of one leg spans or touches a change of the other leg's route, the origin first quotes the unsplit plan (`GapSplits`). If that is refused, except for
+its price, the gap is split at those times. The quote of a revision decides in the same way. The twin, a terminated part that is bought again beside a leg on two routes,
+has the same fix. feed-37: `FeedPlanner` compares each backup with the links and transit carriers of the new path.
+
+**Cost.** Such a revision takes one more round of quotes, or 4 s more if the third route is unreachable.
+
+**Test.** `BackupDiversityTest`.

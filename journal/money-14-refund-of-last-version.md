@@ -10,9 +10,11 @@
 
 **Fix.** The refund follows `replaced_by` to the origin's last version.
 
-**Cost and limits.** The answer to `DELETE` stays the named reservation's own document. After the release of merged extra time, the refund does not subtract the charge of the remainder.
+**Merged extra time.** After its release, the refund did not subtract the charge of the remainder: 0 instead of 0.90. Nothing led from the request ID to the revision
+`release-N`. A field in the named reservation would race with that reservation's own release. A revision ID that is derived from the request ID would be used up by a
+refused attempt. So the confirmation stores a group `/REQUEST_ID` that lists what the release has bought and ended, and the refund adds up those rows. A release that
+buys nothing stores it too, unless it ends only the named reservation or its replacement. The group is deposited like any other.
 
-**What stays open.** In the script, that refund is 0 instead of 0.90. Nothing leads from the request ID to the revision `release-N`, whose members and releases give the amount. A field in the named reservation would not survive
-a restore. A revision ID that is derived from the request ID would, but a release without a remainder has no revision. Neither was built.
+**Cost and limits.** One more row for such a release. The answer to `DELETE` stays the named reservation's own document. A release by an earlier version has no such group.
 
-**Test.** `PriceTest.refundOfARevisedReservationStaysAfterItsRelease`, and `known-bugs/core/refund_omits_kept_time.py` for the rest.
+**Test.** `PriceTest.refundOfARevisedReservationStaysAfterItsRelease`. `ExtraTimeModelTest` compares the refund before and after every release, and 78 of its 100 seeds failed before the fix.

@@ -13,6 +13,7 @@ import io.bwbroker.core.model.tariff.Purchase;
 import io.bwbroker.core.model.tariff.Tariff;
 import io.bwbroker.proto.Admission;
 import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.PriceScope;
 import io.bwbroker.proto.PricedPart;
@@ -22,7 +23,9 @@ import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Terms;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides attempts by one version of a domain's configuration. It changes nothing. */
@@ -164,10 +167,26 @@ public final class AdmissionControl {
             return refuseByRule(local, "horizon", "does not admit a start more than a day in the past");
         }
         RuleSet.Violation violation = rules.findViolation(local);
-        return violation == null
-                ? null
-                : refuseByRule(local, violation.rule(), violation.detail())
-                        .setScope(RefusalScopes.fromVariables(violation.variables()));
+        if (violation == null) {
+            return null;
+        }
+        Refusal.Builder refusal = refuseByRule(local, violation.rule(), violation.detail())
+                .setScope(RefusalScopes.fromVariables(violation.variables()));
+        return refusal.getScope() == Refusal.Scope.ALL_LINKS
+                ? refusal.addAllOtherFullLinks(
+                        listEquivalentLinks(local.attempt(), rules.getLinkEquivalence(violation)))
+                : refusal;
+    }
+
+    /** Saves the origin a round for each combination of them. */
+    private List<String> listEquivalentLinks(Attempt attempt, BiPredicate<String, String> areEquivalent) {
+        return IntStream.range(0, attempt.getLinksCount())
+                .boxed()
+                .flatMap(index -> topology.listLinks(attempt.getDomains(index), attempt.getDomains(index + 1)).stream()
+                        .filter(linkId -> !linkId.equals(attempt.getLinks(index))
+                                && areEquivalent.test(attempt.getLinks(index), linkId)))
+                .limit(RefusalScopes.MAX_OTHER_FULL_LINKS)
+                .toList();
     }
 
     private Verdict checkPriceAndCapacity(LocalAttempt local, Load load, List<Allocation> replaced) {

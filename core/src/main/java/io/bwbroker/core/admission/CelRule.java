@@ -72,6 +72,7 @@ final class CelRule {
     private final CelAbstractSyntaxTree checkedAst;
     private final CelRuntime.Program program;
     private final Set<String> variables;
+    private final @Nullable LinkTests linkTests;
 
     private CelRule(Parsed source, CelAbstractSyntaxTree ast) throws CelException {
         this.source = source;
@@ -84,6 +85,7 @@ final class CelRule {
                 .map(CelRule::getDeterminingVariable)
                 .filter(VARIABLE_TYPES::containsKey)
                 .collect(Collectors.toUnmodifiableSet());
+        this.linkTests = variables.contains("links") ? LinkTests.extractTests(CEL, ast) : null;
     }
 
     /** Throws {@link IllegalArgumentException} for a syntax error. */
@@ -120,6 +122,11 @@ final class CelRule {
     /** Returns the names of the request variables that determine the result of the expression. */
     Set<String> getVariables() {
         return variables;
+    }
+
+    /** Returns true only if replacing the link {@code firstId} by {@code secondId} in a path never changes the result. */
+    boolean areEquivalentLinks(String firstId, String secondId) {
+        return linkTests != null && linkTests.areEquivalent(firstId, secondId);
     }
 
     /** Returns why the rule refuses, or null if it admits. A rule that cannot be evaluated refuses. */

@@ -9,6 +9,7 @@ import io.bwbroker.proto.AdmissionRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,14 @@ public final class RuleSet {
         return invalidRule == null
                 ? null
                 : new Violation(invalidRule.rule, "is invalid or too expensive to evaluate", Set.of());
+    }
+
+    /** As {@link CelRule#areEquivalentLinks}, for the rule of {@code violation}. */
+    public BiPredicate<String, String> getLinkEquivalence(Violation violation) {
+        List<CelRule> named = rules.stream()
+                .filter(rule -> rule.getName().equals(violation.rule))
+                .toList();
+        return (firstId, secondId) -> named.stream().allMatch(rule -> rule.areEquivalentLinks(firstId, secondId));
     }
 
     private @Nullable Violation addRules(List<AdmissionRule> sources) {

@@ -130,10 +130,30 @@ public final class CustomerHandler {
                             new Reply.Success<>(Release.begin(log, present, environment.getDomainTimeMs() / 1000)
                                     .build()));
                 } else {
-                    answerRefund(present, call);
+                    load(Feeds.createReleaseGroupKey(customer, requestId), call, () -> {
+                        Group release = coordinator.getFeeds().findReleaseGroup(customer, requestId);
+                        if (release == null) {
+                            answerRefund(present, call);
+                        } else {
+                            answerGroupRefund(present, release, call);
+                        }
+                    });
                 }
             });
         });
+    }
+
+    private void answerGroupRefund(Reservation released, Group release, PendingCall<Reservation> call) {
+        Feeds feeds = coordinator.getFeeds();
+        String customer = release.getCustomer();
+        feeds.prefetch(
+                customer,
+                Stream.concat(release.getRequestIdsList().stream(), release.getReleasedRequestIdsList().stream())
+                        .toList(),
+                () -> call.completeAfterBarrier(new Reply.Success<>(PartialRelease.createRefund(
+                        released.toBuilder(),
+                        feeds.listReservations(customer, release.getRequestIdsList()),
+                        feeds.listReservations(customer, release.getReleasedRequestIdsList())))));
     }
 
     /** Answers with the credits of the last replacement that the origin has made of {@code released}, which its feed may no longer list. */
@@ -334,6 +354,13 @@ public final class CustomerHandler {
                 other.addListener(call, _ -> call.runHandler(() -> startRelease(key, call)));
                 return;
             }
+            Reservation named = getExisting(key);
+            if (!Reservations.getOriginalId(present).equals(Reservations.getOriginalId(named))) {
+                coordinator
+                        .getFeeds()
+                        .appendReleaseGroup(
+                                named.getCustomer(), named.getRequestId(), List.of(), List.of(present.getRequestId()));
+            }
             coordinator.startRelease(Release.begin(log, present, environment.getDomainTimeMs() / 1000)
                     .build());
         }
@@ -409,7 +436,10 @@ public final class CustomerHandler {
     /** Returns the reservation with {@code key}, or the last replacement that the origin has made of it, unless that is released. */
     private Reservation getPresentVersion(ByteString key) {
         Reservation reservation = getExisting(key);
-        return reservation.getReplacedBy().isEmpty() && !reservation.hasGroupRelease()
+        boolean mayBeAdopted = Reservations.wasConfirmed(reservation)
+                && !Reservations.isUnreleased(reservation)
+                && NamedPart.isExtraTime(reservation);
+        return reservation.getReplacedBy().isEmpty() && !reservation.hasGroupRelease() && !mayBeAdopted
                 ? reservation
                 : NamedPart.resolve(coordinator.getFeeds().getFeed(reservation), reservation)
                         .present();
@@ -444,11 +474,15 @@ public final class CustomerHandler {
     private void checkTracked(Reservation named) {
         if (Reservations.wasConfirmed(named) && !Reservations.isUnreleased(named) && NamedPart.isExtraTime(named)) {
             FeedState feed = coordinator.getFeeds().getFeed(named);
-            if (NamedPart.resolve(feed, named).isUntracked(feed)) {
+            NamedPart part = NamedPart.resolve(feed, named);
+            if (part.isUntracked(feed)) {
                 throw new InvalidInputException(
                         "request_id",
                         "a revision has merged too many extensions to identify the extra time " + named.getRequestId()
                                 + "; nothing is released, so shorten the feed with a revision");
+            }
+            if (!Reservations.isUnreleased(part.present())) {
+                new LegacyExtraTimes(coordinator.getFeeds(), log).restoreEntries(feed, named);
             }
         }
     }

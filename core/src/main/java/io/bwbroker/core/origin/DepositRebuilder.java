@@ -181,6 +181,9 @@ public record DepositRebuilder(Coordinator coordinator) {
         if (deposited.hasEffectiveRequest()) {
             result.setEffectiveRequest(deposited.getEffectiveRequest());
         }
+        if (deposited.hasExtraTimes()) {
+            result.setExtraTimes(deposited.getExtraTimes());
+        }
         return result.build();
     }
 

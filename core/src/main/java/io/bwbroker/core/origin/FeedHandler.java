@@ -62,12 +62,19 @@ public record FeedHandler(Coordinator coordinator, CustomerHandler customers, Gr
     }
 
     public void quoteRevision(String customer, String feedId, FeedRevision revision, PendingCall<FeedStatus> call) {
-        FeedRevision normalized = RequestSyntax.normalizeRevision(revision);
+        quoteRevision(customer, feedId, RequestSyntax.normalizeRevision(revision), new GapSplits(coordinator), call);
+    }
+
+    private void quoteRevision(
+            String customer, String feedId, FeedRevision normalized, GapSplits splits, PendingCall<FeedStatus> call) {
+        Runnable retry = () -> quoteRevision(customer, feedId, normalized, splits, call);
         loadFeed(customer, feedId, Reply.Kind.NOT_FOUND, call, feed -> {
             Revisions.checkPreconditions(feed.feed(), normalized);
-            FeedPlanner.Plan plan = coordinator
-                    .getResolver()
-                    .resolveRevision(feed, normalized, Revisions.reviseIntent(feed.getIntent(), normalized));
+            FeedPlanner.Plan plan =
+                    splits.resolveRevision(feed, normalized, Revisions.reviseIntent(feed.getIntent(), normalized));
+            if (splits.awaitQuotes(call, retry)) {
+                return;
+            }
             FeedStatus.Builder quote = FeedStatus.newBuilder()
                     .setFeed(Feed.newBuilder().setIntent(plan.intent()))
                     .setReleaseCreditMicros(plan.releases().stream()
@@ -81,7 +88,7 @@ public record FeedHandler(Coordinator coordinator, CustomerHandler customers, Gr
                             quoted -> call.completeAfterBarrier(new Reply.Success<>(AmountRange.limitQuote(
                                     quote.addAllReservations(quoted),
                                     coordinator.getState().getDomainId()))))
-                    .start(() -> quoteRevision(customer, feedId, revision, call));
+                    .start(retry);
         });
     }
 

@@ -42,6 +42,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -302,6 +303,13 @@ final class Feeds {
                     change,
                     membersByFeedId.getOrDefault(change.getFeedId(), List.of()),
                     releasedByFeedId.getOrDefault(change.getFeedId(), List.of()));
+            if (!change.getDeletedRequestId().isEmpty()) {
+                appendReleaseGroup(
+                        group.getCustomer(),
+                        change.getDeletedRequestId(),
+                        listReservations(group.getCustomer(), group.getRequestIdsList()),
+                        group.getReleasedRequestIdsList());
+            }
             if (!change.getSuperseded()) {
                 revisedIds.add(change.getFeedId());
                 FeedEditor editor = getEditor.apply(
@@ -315,6 +323,9 @@ final class Feeds {
         }
         boolean reroute = !members.isEmpty() && members.getFirst().getRequest().getReroute();
         editorsByFeedId.forEach((feedId, editor) -> {
+            if (!recovered) {
+                editor.keepExtraTimes(getNowS());
+            }
             LogRecord.Builder record = createRecord(
                     editor.buildState(),
                     Event.newBuilder().setCause(reroute ? "reroute" : "").build());
@@ -331,6 +342,33 @@ final class Feeds {
             log.append(record);
         });
         return releasing;
+    }
+
+    /** Records, for the refund of {@code requestId}, that its release has bought {@code remainders} and released {@code releasedIds}. */
+    void appendReleaseGroup(String customer, String requestId, List<Reservation> remainders, List<String> releasedIds) {
+        Group earlier = findReleaseGroup(customer, requestId);
+        // An earlier leader may have begun only some of the releases.
+        Set<String> endedIds = new LinkedHashSet<>(earlier == null ? List.of() : earlier.getReleasedRequestIdsList());
+        endedIds.addAll(releasedIds);
+        remainders.stream()
+                .filter(remainder -> remainder.getRequest().hasReplaces())
+                .forEach(remainder -> endedIds.add(remainder.getRequest().getReplaces()));
+        log.append(LogRecord.newBuilder()
+                .setGroup(Group.newBuilder()
+                        .setCustomer(customer)
+                        .setGroupId(Revisions.createReleaseGroupId(requestId))
+                        .addAllRequestIds(Lists.transform(remainders, Reservation::getRequestId))
+                        .addAllReleasedRequestIds(endedIds)));
+    }
+
+    /** Returns null if the release of {@code requestId} has not begun, or has ended only its own reservation or a replacement of it. */
+    @Nullable
+    Group findReleaseGroup(String customer, String requestId) {
+        return log.findGroup(createReleaseGroupKey(customer, requestId));
+    }
+
+    static ByteString createReleaseGroupKey(String customer, String requestId) {
+        return StoreKeys.createGroupKey(customer, Revisions.createReleaseGroupId(requestId));
     }
 
     private Reservation addOutages(Reservation member, Collection<Disruption> notices) {
@@ -390,6 +428,9 @@ final class Feeds {
             editor.restoreSettings(before);
         } else {
             editor.selectLatestIntent(before, receipt, member);
+        }
+        if (!isDeposited) {
+            editor.keepExtraTimes(getNowS());
         }
         Event.Builder cause = Event.newBuilder();
         member.getDisruptionsList().stream()

@@ -32,7 +32,10 @@ import org.jspecify.annotations.Nullable;
 public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandler customers) {
     /** A call's parameters, normalized. {@code group} has only the IDs of {@code requests}. */
     private record Submission(
-            Group group, Map<String, ReservationRequest> requests, Map<String, FeedRevision> revisions) {
+            Group group,
+            Map<String, ReservationRequest> requests,
+            Map<String, FeedRevision> revisions,
+            GapSplits splits) {
         /** Returns the request IDs by which the call names the feeds that it changes. */
         List<String> listReferencedIds() {
             return Stream.concat(
@@ -86,7 +89,8 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
                         .addAllRequestIds(requests.keySet())
                         .build(),
                 requests,
-                revisions);
+                revisions,
+                new GapSplits(coordinator));
         call.onTimeout(() -> call.runHandler(() -> answerPending(submission, call)));
         loadAndStart(submission, call);
     }
@@ -149,13 +153,15 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
                         .setDigest(computeDigest(submission))
                         .build(),
                 submission.requests,
-                submission.revisions);
+                submission.revisions,
+                submission.splits);
         Group group = plan.getGroup();
         List<Reservation> members = plan.getMembers();
         if (members.stream().anyMatch(member -> customers.awaitOtherChange(member, call, retry))
                 || group.getChangesList().stream()
                         .anyMatch(change ->
-                                customers.awaitOtherChange(group.getCustomer(), change.getFeedId(), call, retry))) {
+                                customers.awaitOtherChange(group.getCustomer(), change.getFeedId(), call, retry))
+                || submission.splits.awaitQuotes(call, retry)) {
             return;
         }
         if (members.isEmpty() && log.isBacklogHalfFull()) {

@@ -30,6 +30,7 @@ final class GroupPlan {
     private final Coordinator coordinator;
     private final RequestResolver resolver;
     private final Feeds feeds;
+    private final GapSplits splits;
     private final Group.Builder group;
     private final List<Reservation> members = new ArrayList<>();
     /** The feeds that the confirmation writes, by ID. */
@@ -40,7 +41,9 @@ final class GroupPlan {
             Coordinator coordinator,
             Group submitted,
             Map<String, ReservationRequest> requests,
-            Map<String, FeedRevision> revisions) {
+            Map<String, FeedRevision> revisions,
+            GapSplits splits) {
+        this.splits = splits;
         this.coordinator = coordinator;
         this.resolver = coordinator.getResolver();
         this.feeds = coordinator.getFeeds();
@@ -175,7 +178,7 @@ final class GroupPlan {
             Revisions.checkPreconditions(feed.feed(), revision);
         }
         FeedPlanner.Plan plan = recovered == null
-                ? resolver.resolveRevision(feed, revision, Revisions.reviseIntent(feed.getIntent(), revision))
+                ? splits.resolveRevision(feed, revision, Revisions.reviseIntent(feed.getIntent(), revision))
                 : planRemainder(feed, revision, recovered);
         if (plan == null) {
             group.addChanges(change.setSuperseded(true));
@@ -224,7 +227,10 @@ final class GroupPlan {
                 < recovered.getRequestIdsCount();
         try {
             FeedPlanner.Plan plan = resolver.resolveRevision(
-                    feed, revision, hasIntent ? feed.getIntent() : Revisions.reviseIntent(feed.getIntent(), revision));
+                    feed,
+                    revision,
+                    hasIntent ? feed.getIntent() : Revisions.reviseIntent(feed.getIntent(), revision),
+                    /* splitsGaps= */ false);
             return lacksMembers || plan.members().isEmpty() ? plan : null;
         } catch (InvalidInputException e) {
             if (lacksMembers) {

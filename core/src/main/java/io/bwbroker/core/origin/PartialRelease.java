@@ -18,6 +18,7 @@ import io.bwbroker.proto.Group;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationOrBuilder;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,7 +28,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The release of a request ID whose time is not exactly one reservation. If it shortens one, it is a revision of the origin's own. */
-record PartialRelease(Coordinator coordinator, FeedState feed, Reservation present, FeedPlanner.Plan plan) {
+record PartialRelease(
+        Coordinator coordinator, FeedState feed, String requestId, Reservation present, FeedPlanner.Plan plan) {
     /** Returns null if {@code named} stands for a whole reservation, or for none. */
     static @Nullable PartialRelease planRelease(Coordinator coordinator, Reservation named) {
         if (!Reservations.wasConfirmed(named) || !coordinator.getFeeds().needsRow(named)) {
@@ -44,12 +46,23 @@ record PartialRelease(Coordinator coordinator, FeedState feed, Reservation prese
                 .map(member -> member.toBuilder().setArrivalMs(nowMs).build())
                 .toList();
         return new PartialRelease(
-                coordinator, feed, part.present(), new FeedPlanner.Plan(plan.intent(), members, plan.releases()));
+                coordinator,
+                feed,
+                named.getRequestId(),
+                part.present(),
+                new FeedPlanner.Plan(plan.intent(), members, plan.releases()));
     }
 
     /** Runs {@code retry} if it must wait for a permit. {@code onConfirmed} receives the reservations whose release has begun. No other change of the feed may be in progress. */
     void start(PendingCall<Reservation> call, Runnable retry, Consumer<List<Reservation>> onConfirmed) {
         if (plan.members().isEmpty()) {
+            coordinator
+                    .getFeeds()
+                    .appendReleaseGroup(
+                            present.getCustomer(),
+                            requestId,
+                            List.of(),
+                            Lists.transform(plan.releases(), Reservation::getRequestId));
             plan.releases()
                     .forEach(booked -> coordinator.startRelease(Release.begin(
                                     coordinator.getLog(),
@@ -70,6 +83,7 @@ record PartialRelease(Coordinator coordinator, FeedState feed, Reservation prese
                 .addChanges(FeedChange.newBuilder()
                         .setFeedId(feedId)
                         .setRequestId(present.getRequestId())
+                        .setDeletedRequestId(requestId)
                         .setIntent(plan.intent()));
         RequestQueue.Permit permit = coordinator
                 .getFlowControl()
@@ -121,24 +135,30 @@ record PartialRelease(Coordinator coordinator, FeedState feed, Reservation prese
         long nowS = coordinator.getFeeds().getNowS();
         List<Reservation.Builder> ending = new ArrayList<>();
         plan.releases().forEach(released -> ending.add(Release.begin(log, released, nowS)));
-        Map<String, Long> microsByDomain = new LinkedHashMap<>();
         for (Reservation remainder : quoted) {
-            remainder
-                    .getHopsList()
-                    .forEach(hop -> microsByDomain.merge(hop.getDomain(), -hop.getChargeMicros(), Long::sum));
             Reservation old = coordinator.getFeeds().findReplaced(remainder);
             if (old != null) {
                 ending.add(Release.beginReplacement(
                         log, old, remainder, Lists.transform(remainder.getHopsList(), Hop::getOffer)));
             }
         }
+        return createRefund(Release.begin(log, present, nowS), quoted, ending);
+    }
+
+    /** Returns {@code released} with each domain's credits for {@code ending}, less its charges for {@code remainders}. */
+    static Reservation createRefund(
+            Reservation.Builder released, List<Reservation> remainders, List<? extends ReservationOrBuilder> ending) {
+        Map<String, Long> microsByDomain = new LinkedHashMap<>();
+        remainders.stream()
+                .flatMap(remainder -> remainder.getHopsList().stream())
+                .forEach(hop -> microsByDomain.merge(hop.getDomain(), -hop.getChargeMicros(), Long::sum));
         ending.stream()
                 .flatMap(old -> old.getHopsList().stream())
                 .forEach(hop -> microsByDomain.merge(hop.getDomain(), hop.getCreditMicros(), Long::sum));
-        Reservation.Builder preview = Release.begin(log, present, nowS).clearHops();
+        released.clearHops();
         microsByDomain.forEach((domain, micros) ->
-                preview.addHops(Hop.newBuilder().setDomain(domain).setCreditMicros(micros)));
-        return preview.build();
+                released.addHops(Hop.newBuilder().setDomain(domain).setCreditMicros(micros)));
+        return released.build();
     }
 
     /** Reports the member that was refused, rather than one that was refused with it. */

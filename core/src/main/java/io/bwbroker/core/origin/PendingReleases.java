@@ -95,7 +95,12 @@ final class PendingReleases {
             for (PendingRelease pending : feed.feed().getPendingReleasesList()) {
                 page.appendReleases(editor, pending);
             }
-            log.append(coordinator.getFeeds().createRecord(editor.buildState(), Event.getDefaultInstance()));
+            log.append(coordinator
+                    .getFeeds()
+                    .createRecord(
+                            editor.keepExtraTimes(coordinator.getFeeds().getNowS())
+                                    .buildState(),
+                            Event.getDefaultInstance()));
         });
         return editor.getState().feed().getPendingReleasesCount() == 0;
     }

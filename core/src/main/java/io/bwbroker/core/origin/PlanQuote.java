@@ -1,6 +1,7 @@
 package io.bwbroker.core.origin;
 
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.bwbroker.core.model.feed.FeedPlanner;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.routing.Route;
@@ -13,11 +14,12 @@ import java.util.function.Consumer;
 /** Quotes the members of {@code plan} in turn, each beside the load of those before it. The results for {@code onQuoted} end with the first refusal. */
 record PlanQuote(
         Coordinator coordinator, FeedPlanner.Plan plan, PendingCall<?> call, Consumer<List<Reservation>> onQuoted) {
-    /** Runs {@code retry} if it must wait for a permit. */
-    void start(Runnable retry) {
+    /** Returns false if it must wait for a permit, and then runs {@code retry}. */
+    @CanIgnoreReturnValue
+    boolean start(Runnable retry) {
         if (plan.members().isEmpty()) {
             onQuoted.accept(List.of());
-            return;
+            return true;
         }
         RequestQueue.Permit permit =
                 coordinator.getFlowControl().admitQuotes(call, plan.members().getFirst(), 1, retry);
@@ -28,6 +30,7 @@ record PlanQuote(
                     Lists.transform(plan.releases(), Reservation::getRequestId));
             quoteNextMember(diversity, new ArrayList<>(), permit);
         }
+        return permit != null;
     }
 
     private void quoteNextMember(Diversity diversity, List<Reservation> results, RequestQueue.Permit permit) {

@@ -32,7 +32,11 @@ final class ReplacedLoads {
 
     /** {@code load} has all links of the path. {@code sharedLoads} is what the held members share of it. */
     private record Replaced(
-            String successorId, AttemptRecord attemptRecord, Allocation load, List<Allocation> sharedLoads) {}
+            String successorId,
+            boolean hasRemainder,
+            AttemptRecord attemptRecord,
+            Allocation load,
+            List<Allocation> sharedLoads) {}
 
     private final Map<ByteString, Replaced> replacedByAttempt = new LinkedHashMap<>();
 
@@ -48,7 +52,11 @@ final class ReplacedLoads {
                 replacedByAttempt.put(
                         old.key(),
                         new Replaced(
-                                member.getRequestId(), attemptRecord, createLoad(old.attempt()), new ArrayList<>()));
+                                member.getRequestId(),
+                                member.getRemainder(),
+                                attemptRecord,
+                                createLoad(old.attempt()),
+                                new ArrayList<>()));
             }
         }
     }
@@ -82,7 +90,9 @@ final class ReplacedLoads {
         for (Replaced replaced : Stream.concat(needed.stream(), spare.stream().limit(MAX_SPARE_COUNT))
                 .toList()) {
             ReplacedAllocation replacedAttempt =
-                    ReplacementProofs.createReplacedAllocation(replaced.attemptRecord, local.key());
+                    ReplacementProofs.createReplacedAllocation(replaced.attemptRecord, local.key()).toBuilder()
+                            .setSplit(replaced.hasRemainder)
+                            .build();
             byteCount +=
                     CodedOutputStream.computeMessageSize(Siblings.REPLACED_ALLOCATIONS_FIELD_NUMBER, replacedAttempt);
             if (byteCount > SignalValidator.MAX_CONTEXT_BYTES) {

@@ -167,10 +167,10 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
     }
 
     /** Plans and validates the normalized {@code revision}, whose result is {@code intent}. The members have no request IDs yet. */
-    FeedPlanner.Plan resolveRevision(FeedState feed, FeedRevision revision, FeedIntent intent) {
+    FeedPlanner.Plan resolveRevision(FeedState feed, FeedRevision revision, FeedIntent intent, boolean splitsGaps) {
         long nowMs = environment.getDomainTimeMs();
         long nowS = nowMs / 1000;
-        FeedPlanner planner = new FeedPlanner(feed, nowS);
+        FeedPlanner planner = createPlanner(feed, revision, nowS, splitsGaps);
         if (feed.feed().getReleased() && !revision.getRelease()) {
             throw createReleasedError("feed_id", feed);
         }
@@ -206,6 +206,27 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
             createRouteSearch(members.getLast());
         }
         return new FeedPlanner.Plan(intent, members, plan.releases());
+    }
+
+    /** Returns whether {@code splitsGaps} changes the result of {@link #resolveRevision}. */
+    boolean canSplitGaps(FeedState feed, FeedRevision revision, FeedIntent intent) {
+        long nowS = environment.getDomainTimeMs() / 1000;
+        FeedPlanner planner = createPlanner(feed, revision, nowS, false);
+        return intent.getBackupsCount() > 0
+                && !planner.listRouteChangesS(_ -> true).isEmpty()
+                && !planner.planRevision(revision, intent)
+                        .equals(createPlanner(feed, revision, nowS, true).planRevision(revision, intent));
+    }
+
+    private FeedPlanner createPlanner(FeedState feed, FeedRevision revision, long nowS, boolean splitsGaps) {
+        return new FeedPlanner(
+                feed,
+                nowS,
+                state.getConfig()
+                        .getTopology()
+                        .createExclusions(
+                                state.getDomainId(), revision.getPath().getLinksList()),
+                splitsGaps);
     }
 
     /** Returns whether {@code request} has a fixed path that ends in the domain of the site {@code destination}. */

@@ -8,9 +8,11 @@ import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.proto.PriceScope;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Signal;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What the refusals and offers that one request has received imply for its other routes. A domain's statement excludes only
@@ -65,7 +67,21 @@ final class RouteKnowledge {
             everyRouteExcluded = true;
         } else {
             excludeScope(route, route.domains().indexOf(refusal.getDomain()), RefusalScopes.getScope(refusal));
+            if (refusal.getScope() == Refusal.Scope.ALL_LINKS && refusal.getOtherFullLinksCount() > 0) {
+                excludeParallelLinks(route, Set.copyOf(refusal.getOtherFullLinksList()), topology);
+            }
         }
+    }
+
+    /** Excludes the routes that differ from {@code route} only by those of {@code linkIds} that are parallel to its own. */
+    private void excludeParallelLinks(Route route, Set<String> linkIds, Topology topology) {
+        List<String> refusedIds = new ArrayList<>(route.links());
+        for (int i = 0; i < route.links().size(); i++) {
+            topology.listLinks(route.domains().get(i), route.domains().get(i + 1)).stream()
+                    .filter(linkIds::contains)
+                    .forEach(refusedIds::add);
+        }
+        constraints.excludeLinkSet(refusedIds);
     }
 
     /** {@code answer} is {@code HELD} or {@code CLEAR}, with one offer for each domain of {@code route}. */

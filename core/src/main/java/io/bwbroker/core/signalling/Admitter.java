@@ -170,7 +170,7 @@ record Admitter(
 
     /**
      * Returns the allocations whose load counts as free for {@code local}, each once, and {@code replaced} first. During an outage a
-     * replacement may keep its own load, but what a sibling frees is not sold again.
+     * replacement or the later part of a split may keep its own load, but what a sibling frees is not sold again.
      */
     private List<Hold> listReplacedHolds(LocalAttempt local, @Nullable AttemptRecord replaced) {
         Allocation allocation = createOwnAllocation(local);
@@ -180,16 +180,28 @@ record Admitter(
         return Stream.concat(
                         Stream.ofNullable(replaced),
                         local.context().getSiblings().getReplacedAllocationsList().stream()
-                                .flatMap(replacedAllocation ->
-                                        Stream.ofNullable(ReplacementProofs.findAttemptRecordReplacedBySibling(
-                                                local, replacedAllocation, log::findAttemptRecord, signer)))
-                                .filter(attemptRecord -> outages.stream()
-                                        .noneMatch(outage -> Disruptions.isAffected(
-                                                attemptRecord.getHold().getAllocation(), outage))))
+                                .flatMap(replacedAllocation -> Stream.ofNullable(
+                                                ReplacementProofs.findAttemptRecordReplacedBySibling(
+                                                        local, replacedAllocation, log::findAttemptRecord, signer))
+                                        .filter(attemptRecord -> isShareable(
+                                                attemptRecord.getHold().getAllocation(),
+                                                replacedAllocation.getSplit(),
+                                                allocation,
+                                                outages))))
                 .filter(attemptRecord -> !attemptRecord.getAllocationFreed())
                 .map(AttemptRecord::getHold)
                 .distinct()
                 .toList();
+    }
+
+    /** {@code outages} are those that affect {@code allocation}. */
+    private static boolean isShareable(
+            Allocation replaced, boolean isSplit, Allocation allocation, List<Outage> outages) {
+        return (isSplit
+                        && replaced.getStartS() <= allocation.getStartS()
+                        && replaced.getEndS() == allocation.getEndS()
+                        && replaced.getMbps() == allocation.getMbps())
+                || outages.stream().noneMatch(outage -> Disruptions.isAffected(replaced, outage));
     }
 
     private Verdict.Admissible addOverlaps(Verdict.Admissible verdict, List<Hold> replacedHolds) {

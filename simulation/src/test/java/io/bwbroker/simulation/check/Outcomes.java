@@ -47,6 +47,12 @@ public final class Outcomes {
                 .clearEffectiveRequest()
                 .clearBackups();
         outcome.getHopsBuilderList().forEach(hop -> hop.clearCreditMicros().clearReleasedAtS());
+        // It can adopt the extra time of a reservation that has ended.
+        outcome.getExtraTimesBuilder()
+                .clearEntries()
+                .addAllEntries(reservation.getExtraTimes().getEntriesList().stream()
+                        .filter(entry -> !entry.hasChainHash())
+                        .toList());
         return outcome.build();
     }
 }

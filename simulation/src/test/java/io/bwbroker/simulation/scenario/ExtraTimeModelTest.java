@@ -91,10 +91,8 @@ class ExtraTimeModelTest {
     private void releaseExtraTime(String requestId) {
         steps.add("release " + requestId);
         intervalsById.remove(requestId);
-        Reservation preview = feeds.<Reservation>call(
-                        "d0", (broker, callback) -> broker.quoteRelease(CUSTOMER, requestId, callback))
-                .getValue();
-        long expectedMicros = feeds.sumLedgersMicros() - Reservations.sumCreditsMicros(preview);
+        long creditMicros = getRefundMicros(requestId);
+        long expectedMicros = feeds.sumLedgersMicros() - creditMicros;
         for (int callCount = 0; callCount < 2; callCount++) {
             assertThat(feeds.awaitReply(feeds.scenario.release(requestId))
                             .getValue()
@@ -104,7 +102,16 @@ class ExtraTimeModelTest {
             assertThat(feeds.sumLedgersMicros())
                     .as("the ledgers after %s", steps)
                     .isEqualTo(expectedMicros);
+            assertThat(getRefundMicros(requestId))
+                    .as("the refund after %s", steps)
+                    .isEqualTo(creditMicros);
         }
+    }
+
+    private long getRefundMicros(String requestId) {
+        return Reservations.sumCreditsMicros(
+                feeds.<Reservation>call("d0", (broker, callback) -> broker.quoteRelease(CUSTOMER, requestId, callback))
+                        .getValue());
     }
 
     private void assertBookedTime() {

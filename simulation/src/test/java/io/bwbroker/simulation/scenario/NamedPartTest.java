@@ -12,10 +12,13 @@ import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
+import io.bwbroker.proto.Termination;
+import io.bwbroker.simulation.check.CheckedClient;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls that name a reservation which the origin has rerouted or revised. */
 class NamedPartTest {
@@ -37,7 +40,8 @@ class NamedPartTest {
             feeds.assertWhole();
             assertThat(netMicros - feeds.sumLedgersMicros())
                     .isEqualTo(3 * 1_800)
-                    .isEqualTo(Reservations.sumCreditsMicros(preview));
+                    .isEqualTo(Reservations.sumCreditsMicros(preview))
+                    .isEqualTo(getRefundMicros(extraId));
         }
     }
 
@@ -257,6 +261,75 @@ class NamedPartTest {
         assertThat(feeds.getFeed().getIntent().getEndS()).isEqualTo(endS);
         assertThat(feeds.getFeed().getIntent().getBackupsCount()).isOne();
         feeds.assertWhole();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void extraTimeOutlastsTheTerminationOfTheReservationThatListedIt(boolean duringRevision) {
+        feeds.reserve("feed", createRequest());
+        feeds.extend("extra", "feed");
+        feeds.extend("penalties", "feed");
+        feeds.revise(FeedRevision.newBuilder().setStartS(START_S + 3_600));
+        if (duringRevision) {
+            // The revision replaces only the last reservation, which then receives the entry.
+            feeds.scenario.dropTypes(Signal.Type.COMMITTED);
+            feeds.startRevision(
+                    "longer",
+                    FeedRevision.newBuilder().setEndS(START_S + 11_400).build());
+            feeds.scenario.runForMs(200);
+            String reservationId = CheckedClient.getReservationId("d0", "extra");
+            feeds.scenario.client.<Termination>callBroker(
+                    feeds.scenario.getLeader("z"),
+                    "terminate",
+                    (broker, callback) -> broker.terminate("operator", reservationId, "unpaid", callback));
+            feeds.scenario.runForMs(200);
+            feeds.scenario.dropTypes();
+            feeds.scenario.runUntilSettled();
+        } else {
+            feeds.terminateReservation("z", "extra");
+        }
+
+        for (int callCount = 0; callCount < 2; callCount++) {
+            feeds.awaitReply(feeds.scenario.release("extra")).getValue();
+
+            long startS = START_S + (duringRevision ? 7_800 : 7_200);
+            assertThat(feeds.listLive(false))
+                    .extracting(part -> List.of(part.getStartS(), part.getEndS()))
+                    .containsExactly(List.of(START_S + 5_400, startS), List.of(startS + 1_800, startS + 3_600));
+        }
+    }
+
+    @Test
+    void extraTimeOutlastsAShorteningThatReleasesTheReservationThatListedIt() {
+        feeds.reserve("feed", createRequest());
+        feeds.extend("extra", "feed");
+        feeds.extend("penalties", "feed");
+        feeds.revise(FeedRevision.newBuilder().setStartS(START_S - 600));
+        feeds.revise(FeedRevision.newBuilder().setEndS(START_S + 5_400));
+
+        feeds.awaitReply(feeds.scenario.release("penalties")).getValue();
+
+        assertThat(feeds.getFeed().getIntent().getEndS()).isEqualTo(START_S + 4_800);
+        feeds.assertWhole();
+    }
+
+    @Test
+    void repeatedReleaseOfExtraTimeKeepsAMatchThatStartsWithinIt() {
+        feeds.reserve("feed", createRequest());
+        feeds.extend("extra", "feed");
+        feeds.reserve("later", createReplacement("feed").setStartS(START_S + 4_000));
+
+        for (int callCount = 0; callCount < 2; callCount++) {
+            feeds.awaitReply(feeds.scenario.release("extra")).getValue();
+        }
+
+        assertThat(feeds.listLive(false)).extracting(Reservation::getRequestId).containsExactly("later");
+    }
+
+    private long getRefundMicros(String requestId) {
+        return Reservations.sumCreditsMicros(
+                feeds.<Reservation>call("d0", (broker, callback) -> broker.quoteRelease(CUSTOMER, requestId, callback))
+                        .getValue());
     }
 
     /** Returns the request ID of the extra time. */

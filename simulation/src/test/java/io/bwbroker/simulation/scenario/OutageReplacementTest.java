@@ -1,11 +1,11 @@
 package io.bwbroker.simulation.scenario;
 
+import static io.bwbroker.simulation.check.CheckedClient.CUSTOMER;
 import static io.bwbroker.simulation.scenario.FeedScenario.START_S;
 import static io.bwbroker.simulation.scenario.FeedScenario.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableMap;
-import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
@@ -122,17 +122,21 @@ class OutageReplacementTest {
                 .contains(Refusal.Reason.CAPACITY);
     }
 
-    /** The known issue feed-29. The release must succeed. */
-    @Test
-    void expectedFailureOutageBlocksReleaseThatSplitsAReservation() {
+    @ParameterizedTest
+    @ValueSource(strings = {"d0", "z"})
+    void releaseThatSplitsAReservationKeepsTheOutageOfItsLaterPart(String ownerId) {
         feeds.reserve("feed", createRequest());
         feeds.extend("extra", "feed");
         feeds.extend("penalties", "feed");
         feeds.revise(FeedRevision.newBuilder().setStartS(START_S + 6_000));
-        startAccessOutage("d0", START_S + 6_000 + 7_000);
+        String linkId = startAccessOutage(ownerId, START_S + 6_000 + 7_000);
 
-        assertThat(RestoreTest.getFailureKind(feeds.awaitReply(feeds.scenario.release("extra"))))
-                .isEqualTo(Reply.Kind.UNAVAILABLE);
+        feeds.<Reservation>call("d0", (broker, callback) -> broker.quoteRelease(CUSTOMER, "extra", callback))
+                .getValue();
+        feeds.awaitReply(feeds.scenario.release("extra")).getValue();
+
+        assertThat(feeds.listLive(false).getLast().getStartS()).isEqualTo(START_S + 6_000 + 5_400);
+        assertImpairedBy(linkId);
     }
 
     private static ReservationRequest.Builder createReplacement() {

@@ -1,19 +1,30 @@
 package io.bwbroker.core.model.feed;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.common.hash.Hashing;
 import io.bwbroker.proto.ExtraTime;
 import io.bwbroker.proto.ExtraTimeList;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.Reservation;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks which time of a feed is extra time. It moves with the end of the feed, whereas a revision leaves each second in the
  * reservation that paid for it. Extra time exists as long as a booked reservation of its leg lists it, so receipts restore it too.
+ * Only a deposit restores an entry that {@link #listAdopters} has added.
  */
 public final class ExtraTimes {
     /** Bounds the list of one reservation, which its receipt repeats. */
@@ -71,6 +82,77 @@ public final class ExtraTimes {
         for (ExtraTime entry : clipEntries(ending, intent.getEndS() - intent.getShiftS())) {
             addForeignEntry(member.getExtraTimesBuilder(), ending, entry);
         }
+    }
+
+    /**
+     * Returns the booked reservations of {@code after} that must list further extra time: they carry a part of it, and the reservation
+     * that listed it in {@code before} has ended without passing it on.
+     */
+    static Collection<Reservation> listAdopters(FeedState before, FeedState after, long nowS) {
+        Map<String, Reservation> afterById = Maps.uniqueIndex(after.reservations(), Reservation::getRequestId);
+        List<Reservation> ended = clipSupersededTime(before.listBooked(), before.getIntent()).stream()
+                .filter(holder -> !listEntries(holder).isEmpty()
+                        && !Reservations.isUnreleased(afterById.getOrDefault(holder.getRequestId(), holder)))
+                .toList();
+        if (ended.isEmpty()) {
+            return List.of();
+        }
+        Set<Long> listedHashes = new HashSet<>();
+        after.listBooked()
+                .forEach(booked -> listEntries(booked).forEach(entry -> listedHashes.add(getChainHash(booked, entry))));
+        ListMultimap<String, Reservation> liveByLegId = Multimaps.index(after.listLive(nowS), Reservation::getLegId);
+        long shiftS = after.getIntent().getShiftS();
+        Map<String, Reservation> adoptersById = new LinkedHashMap<>();
+        for (Reservation holder : ended) {
+            String successorId =
+                    afterById.getOrDefault(holder.getRequestId(), holder).getReplacedBy();
+            for (ExtraTime entry : listEntries(holder)) {
+                if (listedHashes.contains(getChainHash(holder, entry))
+                        || !(successorId.isEmpty() || isInheritable(holder, entry, afterById.get(successorId)))) {
+                    continue;
+                }
+                long startS = entry.getStartS() + shiftS;
+                long endS = entry.getEndS() + shiftS;
+                if (successorId.isEmpty() && holder.getStartS() <= startS && endS <= holder.getEndS()) {
+                    continue;
+                }
+                RangeSet<Long> time = TreeRangeSet.create(List.of(Range.closedOpen(
+                        startS, Math.max(startS, NamedPart.findEndS(before, holder, entry) + shiftS))));
+                if (successorId.isEmpty()) {
+                    time.remove(Range.closedOpen(holder.getStartS(), holder.getEndS()));
+                }
+                liveByLegId.get(holder.getLegId()).reversed().stream()
+                        .filter(live ->
+                                time.intersects(Range.closedOpen(Math.max(nowS, live.getStartS()), live.getEndS())))
+                        .findFirst()
+                        .ifPresent(live -> {
+                            long maxEndS = Math.max(after.getIntent().getEndS(), live.getEndS());
+                            ExtraTime moved = entry.toBuilder()
+                                    .setStartS(time.span().lowerEndpoint() - shiftS)
+                                    .setEndS(Math.min(maxEndS, time.span().upperEndpoint()) - shiftS)
+                                    .build();
+                            adoptersById.put(
+                                    live.getRequestId(),
+                                    addEntry(adoptersById.getOrDefault(live.getRequestId(), live), holder, moved));
+                        });
+            }
+        }
+        return adoptersById.values();
+    }
+
+    /** Returns whether {@code successor} would list {@code entry}, had {@code holder} adopted that before the replacement was planned. */
+    private static boolean isInheritable(Reservation holder, ExtraTime entry, @Nullable Reservation successor) {
+        return entry.hasChainHash()
+                && successor != null
+                && (!successor.getOriginalRequestId().isEmpty() || successor.getEndS() == holder.getEndS());
+    }
+
+    /** Returns {@code adopter} with {@code entry} of {@code holder}. */
+    static Reservation addEntry(Reservation adopter, Reservation holder, ExtraTime entry) {
+        ExtraTimeList.Builder list =
+                adopter.getExtraTimes().toBuilder().clearEntries().addAllEntries(listEntries(adopter));
+        addForeignEntry(list, holder, entry);
+        return adopter.toBuilder().setExtraTimes(list).build();
     }
 
     /** Returns whether the extra time of {@code named} may be a part of the overflow entry of {@code holder}. */

@@ -257,6 +257,14 @@ public final class FeedEditor {
         return this;
     }
 
+    /** Moves the extra time that the ended reservations have listed to those that carry it. It follows all other changes. */
+    public FeedEditor keepExtraTimes(long nowS) {
+        if (!feed.getReleased() && !feed.getDeleted()) {
+            ExtraTimes.listAdopters(initialState, getState(), nowS).forEach(this::putReservation);
+        }
+        return this;
+    }
+
     /** Returns the feed to store: released reservations are settled, and the customer's replacements list what they leave behind. */
     public FeedState buildState() {
         FeedState state = getState();

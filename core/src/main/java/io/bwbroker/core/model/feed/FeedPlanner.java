@@ -9,6 +9,7 @@ import com.google.common.collect.TreeRangeSet;
 import com.google.common.math.LongMath;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.Requests;
+import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.proto.ExtraTimeList;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedIntent;
@@ -22,9 +23,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +44,19 @@ public final class FeedPlanner {
     private final Supplier<Boolean> degraded = Suppliers.memoize(this::isDegraded);
     private final Supplier<Set<String>> sharingBackupIds;
 
+    /** What a backup must avoid because of the {@code path} of the revision. */
+    private final Exclusions pathExclusions;
+
+    private final boolean splitsGaps;
+
     public FeedPlanner(FeedState state, long nowS) {
+        this(state, nowS, Exclusions.NONE, false);
+    }
+
+    /** With {@code splitsGaps}, no reservation that closes a gap spans a time at which it would have to avoid another route. */
+    public FeedPlanner(FeedState state, long nowS, Exclusions pathExclusions, boolean splitsGaps) {
+        this.pathExclusions = pathExclusions;
+        this.splitsGaps = splitsGaps;
         this.state = state;
         this.nowS = nowS;
         this.sharingBackupIds = Suppliers.memoize(() -> state.listSharingBackupIds(nowS));
@@ -69,8 +84,16 @@ public final class FeedPlanner {
         legIds.add("");
         List<Reservation> booked = ExtraTimes.clipSupersededTime(state.listBooked(), state.getIntent());
         ListMultimap<String, Reservation> bookedByLegId = Multimaps.index(booked, Reservation::getLegId);
+        NavigableSet<Long> primaryChangesS = splitsGaps ? listRouteChangesS(Reservations::isPrimary) : new TreeSet<>();
+        NavigableSet<Long> backupChangesS =
+                splitsGaps ? listRouteChangesS(part -> !Reservations.isPrimary(part)) : new TreeSet<>();
         for (String legId : legIds) {
-            for (Part part : divideLeg(intent, legId, bookedByLegId.get(legId), revision)) {
+            for (Part part : divideLeg(
+                    intent,
+                    legId,
+                    bookedByLegId.get(legId),
+                    revision,
+                    legId.isEmpty() ? backupChangesS : primaryChangesS)) {
                 if (part.old != null) {
                     usedIds.add(part.old.getRequestId());
                 }
@@ -83,6 +106,21 @@ public final class FeedPlanner {
                 .filter(old -> old.getEndS() > nowS && !usedIds.contains(old.getRequestId()))
                 .toList();
         return new Plan(intent, adoptExtraTimes(members, releases, intent), releases);
+    }
+
+    /** Returns the times at which a leg changes its route, among the live reservations that pass {@code filter}. */
+    public NavigableSet<Long> listRouteChangesS(Predicate<Reservation> filter) {
+        NavigableSet<Long> timesS = new TreeSet<>();
+        List<Reservation> live = state.listLive(nowS).stream().filter(filter).toList();
+        for (int index = 1; index < live.size(); index++) {
+            Reservation earlier = live.get(index - 1);
+            Reservation later = live.get(index);
+            if (earlier.getLegId().equals(later.getLegId())
+                    && !earlier.getPathList().equals(later.getPathList())) {
+                timesS.add(later.getStartS());
+            }
+        }
+        return timesS;
     }
 
     /** Returns the reservations that another path would help, primaries first. No path avoids an access link. */
@@ -263,8 +301,13 @@ public final class FeedPlanner {
         }
     }
 
-    /** Clips the leg's reservations to the remaining interval, and then closes the gaps between them. */
-    private List<Part> divideLeg(FeedIntent intent, String legId, List<Reservation> leg, FeedRevision revision) {
+    /** Clips the leg's reservations to the remaining interval, and then closes the gaps between them, without spanning one of {@code splitTimesS}. */
+    private List<Part> divideLeg(
+            FeedIntent intent,
+            String legId,
+            List<Reservation> leg,
+            FeedRevision revision,
+            NavigableSet<Long> splitTimesS) {
         List<Part> parts = new ArrayList<>();
         List<Reservation> unused = new ArrayList<>();
         long coveredUntilS = getPlanStartS(intent);
@@ -288,15 +331,17 @@ public final class FeedPlanner {
             Part after = index == parts.size() ? null : parts.get(index);
             long startS = before == null ? getPlanStartS(intent) : before.endS;
             long endS = after == null ? lastEndS : after.startS;
-            if (startS >= endS || endS <= nowS) {
-                continue;
-            }
-            if (before != null && canStretch(before, intent, revision)) {
-                parts.set(index - 1, new Part(before.old, before.startS, endS));
-            } else if (after != null && canStretch(after, intent, revision)) {
-                parts.set(index, new Part(after.old, startS, after.endS));
-            } else {
-                parts.add(index, new Part(unused.isEmpty() ? null : unused.removeFirst(), startS, endS));
+            while (startS < endS && endS > nowS) {
+                Long splitS = splitTimesS.lower(endS);
+                long gapStartS = splitS == null || splitS <= Math.max(nowS, startS) ? startS : splitS;
+                if (before != null && !splitTimesS.contains(gapStartS) && canStretch(before, intent, revision)) {
+                    parts.set(index - 1, new Part(before.old, before.startS, endS));
+                } else if (after != null && !splitTimesS.contains(endS) && canStretch(after, intent, revision)) {
+                    parts.set(index, new Part(after.old, gapStartS, after.endS));
+                } else {
+                    parts.add(index, new Part(unused.isEmpty() ? null : unused.removeFirst(), gapStartS, endS));
+                }
+                endS = gapStartS;
             }
         }
         if (separatesExtraTime) {
@@ -334,7 +379,7 @@ public final class FeedPlanner {
                         ? path.isEmpty() || path.equals(old.getPathList())
                         : degraded.get()
                                 || (!sharingBackupIds.get().contains(old.getRequestId())
-                                        && Collections.disjoint(path, old.getPathList())));
+                                        && pathExclusions.allowsRoute(Reservations.getRoute(old))));
     }
 
     private Reservation createMember(Part part, FeedIntent intent, String legId, FeedRevision revision) {

@@ -100,7 +100,7 @@ public record NamedPart(Reservation named, Reservation present, long startS, lon
     }
 
     /** The feed may have been shortened and extended again, so {@code entry} ends where later extra time starts. */
-    private static long findEndS(FeedState feed, Reservation holder, ExtraTime entry) {
+    static long findEndS(FeedState feed, Reservation holder, ExtraTime entry) {
         return feed.listBooked(holder.getLegId()).stream()
                 .filter(other -> other.getArrivalMs() > holder.getArrivalMs() || other.getStartS() >= holder.getEndS())
                 .flatMap(other -> ExtraTimes.listEntries(other).stream())

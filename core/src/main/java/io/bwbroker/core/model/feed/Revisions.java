@@ -31,6 +31,11 @@ public final class Revisions {
         return feedId + '/' + revisionId;
     }
 
+    /** Returns the ID of the group that lists what the release of {@code requestId} has bought and ended. */
+    public static String createReleaseGroupId(String requestId) {
+        return '/' + requestId;
+    }
+
     public static boolean isRevisionId(String groupId) {
         return groupId.contains("/");
     }

@@ -24,6 +24,7 @@ final class ConstrainedSearch {
      * Everything but the price and the length that decides how a walk may continue.
      *
      * @param domainPrefix non-null while the walk is a prefix of a refused sequence; {@code linkPrefix} likewise
+     * @param refusedSets the refused sets that contain every link of the walk; never modified
      * @param visitedIndexes the tracked domains on the walk; never modified
      */
     private record State(
@@ -31,6 +32,7 @@ final class ConstrainedSearch {
             Set<String> refusedDownstreams,
             @Nullable PrefixTree domainPrefix,
             @Nullable PrefixTree linkPrefix,
+            BitSet refusedSets,
             BitSet visitedIndexes) {}
 
     private record Walk(
@@ -86,6 +88,7 @@ final class ConstrainedSearch {
                 Set.of(),
                 PrefixTree.findChild(constraints.getRefusedDomainSequences(), origin),
                 constraints.getRefusedLinkSequences(),
+                constraints.getRefusedSets(),
                 new BitSet());
         Deque<Walk> queue = new ArrayDeque<>();
         queue.add(new Walk(start, constraints.getMinPriceMicros("", origin), 0, null, null));
@@ -102,7 +105,8 @@ final class ConstrainedSearch {
                 }
                 if (step.arc.to() == destinationIndex) {
                     if (!PrefixTree.isTerminal(next.state.domainPrefix)
-                            && !PrefixTree.isTerminal(next.state.linkPrefix)) {
+                            && !PrefixTree.isTerminal(next.state.linkPrefix)
+                            && next.state.refusedSets.isEmpty()) {
                         return next;
                     }
                 } else if (next.priceMicros < minPricesMicros.getOrDefault(next.state, Long.MAX_VALUE)) {
@@ -134,6 +138,7 @@ final class ConstrainedSearch {
                 step.refusedDownstreams,
                 PrefixTree.findChild(state.domainPrefix, step.domainId),
                 PrefixTree.findChild(state.linkPrefix, step.arc.linkId()),
+                constraints.retainSetsWithLink(state.refusedSets, step.arc.linkId()),
                 visitedIndexes);
         return new Walk(next, priceMicros, walk.linkCount + 1, step.arc, walk);
     }

@@ -1,6 +1,7 @@
 package io.bwbroker.core.model.routing;
 
 import io.bwbroker.core.api.Limits;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +20,11 @@ public final class RouteConstraints {
 
     private final PrefixTree refusedDomainSequences = new PrefixTree();
     private final PrefixTree refusedLinkSequences = new PrefixTree();
+    /** For each link, the indexes of the refused sets that contain it. A route is refused if one set contains all its links. */
+    private final Map<String, BitSet> refusedSetsByLinkId = new HashMap<>();
+
+    private int refusedSetCount;
+
     /** By domain and upstream neighbour. */
     private final Map<String, Map<String, Long>> pricesMicros = new HashMap<>();
 
@@ -46,6 +52,13 @@ public final class RouteConstraints {
         refusedLinkSequences.addSequence(route.links());
     }
 
+    /** Excludes every route that uses only {@code linkIds}. */
+    public void excludeLinkSet(Collection<String> linkIds) {
+        linkIds.forEach(linkId ->
+                refusedSetsByLinkId.computeIfAbsent(linkId, _ -> new BitSet()).set(refusedSetCount));
+        refusedSetCount++;
+    }
+
     /** Of two prices the higher one counts, so that a route that exceeded the limit is not tried again. */
     public void addPrice(String upstream, String domain, long priceMicros) {
         pricesMicros.computeIfAbsent(domain, _ -> new HashMap<>()).merge(upstream, priceMicros, Math::max);
@@ -57,6 +70,10 @@ public final class RouteConstraints {
     }
 
     public boolean allowsRoute(Route route) {
+        BitSet refusedSets = getRefusedSets();
+        for (String linkId : route.links()) {
+            refusedSets = retainSetsWithLink(refusedSets, linkId);
+        }
         long totalMicros = 0;
         for (int i = 0; i < route.domains().size(); i++) {
             String domain = route.domains().get(i);
@@ -69,6 +86,7 @@ public final class RouteConstraints {
             totalMicros += getMinPriceMicros(upstream, domain);
         }
         return totalMicros <= maxPriceMicros
+                && refusedSets.isEmpty()
                 && route.domains().size() <= Limits.MAX_PATH_DOMAINS
                 && !refusedDomainSequences.containsSequence(route.domains())
                 && !refusedLinkSequences.containsSequence(route.links());
@@ -89,6 +107,23 @@ public final class RouteConstraints {
 
     Set<String> getRefusedDownstreams(String upstream, String domain) {
         return refusedTransits.getOrDefault(domain, Map.of()).getOrDefault(upstream, Set.of());
+    }
+
+    /** Returns the indexes of all sets of {@link #excludeLinkSet}. */
+    BitSet getRefusedSets() {
+        BitSet indexes = new BitSet(refusedSetCount);
+        indexes.set(0, refusedSetCount);
+        return indexes;
+    }
+
+    /** Returns those of {@code indexes} whose sets contain {@code linkId}. It does not modify the argument. */
+    BitSet retainSetsWithLink(BitSet indexes, String linkId) {
+        if (indexes.isEmpty()) {
+            return indexes;
+        }
+        BitSet retained = (BitSet) indexes.clone();
+        retained.and(refusedSetsByLinkId.getOrDefault(linkId, new BitSet(0)));
+        return retained;
     }
 
     PrefixTree getRefusedDomainSequences() {

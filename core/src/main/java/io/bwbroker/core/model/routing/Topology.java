@@ -92,6 +92,18 @@ public final class Topology {
         return owned.link.getB().equals(domainId) && !owned.link.getOneWay() ? owned.link.getA() : null;
     }
 
+    /** Returns the IDs of the links that lead from the domain {@code fromId} to {@code toId}. */
+    public List<String> listLinks(String fromId, String toId) {
+        int fromIndex = findIndex(fromId);
+        int toIndex = findIndex(toId);
+        return fromIndex < 0
+                ? List.of()
+                : outgoingArcs.get(fromIndex).stream()
+                        .filter(arc -> arc.to == toIndex)
+                        .map(Arc::linkId)
+                        .toList();
+    }
+
     /** Follows {@code linkIds} from {@code origin}. Throws {@link InvalidInputException} unless they are a route. */
     public Route resolveRoute(String field, String origin, List<String> linkIds) {
         InvalidInputException.checkRange("length of " + field, linkIds.size(), 0, Limits.MAX_PATH_DOMAINS - 1);

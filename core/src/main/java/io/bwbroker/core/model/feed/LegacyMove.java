@@ -1,0 +1,85 @@
+package io.bwbroker.core.model.feed;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.bwbroker.proto.ExtraTime;
+import io.bwbroker.proto.FeedIntent;
+import io.bwbroker.proto.Reservation;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a revision of format version 3 has done to one leg. Such a revision recorded no {@code shift_s}, and passed no extra time on.
+ *
+ * @param intent the result of the revision
+ * @param ended the reservations that it has replaced or released
+ */
+public record LegacyMove(FeedIntent intent, List<Reservation> members, List<Reservation> ended) {
+    /** Returns whether the revision has released {@code released} by a move, rather than by a shortening. */
+    public boolean hasMoved(Reservation released) {
+        return released.getEndS() <= intent.getStartS()
+                || members.stream()
+                        .anyMatch(member -> member.getStartS() == intent.getStartS()
+                                && ended.stream()
+                                        .anyMatch(old -> old.getReplacedBy().equals(member.getRequestId())
+                                                && old.getStartS() > member.getStartS()));
+    }
+
+    /**
+     * Returns the reservations of {@code booked} that carry released extra time, with its entries. Returns null if the leg had gaps or
+     * overlaps, so that its old interval is unknown.
+     *
+     * @param booked the leg, which no later change may have altered
+     * @param firstById the first version of each released extension, by the request ID of its last version
+     */
+    public @Nullable List<Reservation> listAdopters(List<Reservation> booked, Map<String, Reservation> firstById) {
+        Set<String> boughtIds =
+                members.stream().map(Reservations::getOriginalId).collect(Collectors.toSet());
+        List<Reservation> oldParts = new ArrayList<>(ended);
+        booked.stream()
+                .filter(part -> !boughtIds.contains(Reservations.getOriginalId(part)))
+                .forEach(oldParts::add);
+        oldParts.sort(Comparator.comparingLong(Reservation::getStartS));
+        for (int index = 1; index < oldParts.size(); index++) {
+            if (oldParts.get(index - 1).getEndS() != oldParts.get(index).getStartS()) {
+                return null;
+            }
+        }
+        long shiftS = ExtraTimes.computeShiftS(
+                intent.getStartS() - oldParts.getFirst().getStartS(),
+                intent.getEndS() - oldParts.getLast().getEndS());
+        Map<String, Reservation> adoptersById = new LinkedHashMap<>();
+        for (Reservation old : oldParts.reversed()) {
+            Reservation first = firstById.get(old.getRequestId());
+            if (first == null) {
+                continue;
+            }
+            if (first.getStartS() != old.getStartS() || first.getEndS() != old.getEndS()) {
+                return null;
+            }
+            RangeSet<Long> time = TreeRangeSet.create(
+                            List.of(Range.closedOpen(old.getStartS() + shiftS, old.getEndS() + shiftS)))
+                    .subRangeSet(Range.closedOpen(intent.getStartS(), intent.getEndS()));
+            booked.reversed().stream()
+                    .filter(part -> time.intersects(Range.closedOpen(part.getStartS(), part.getEndS())))
+                    .findFirst()
+                    .ifPresent(part -> adoptersById.put(
+                            part.getRequestId(),
+                            ExtraTimes.addEntry(
+                                    adoptersById.getOrDefault(part.getRequestId(), part),
+                                    first,
+                                    ExtraTime.newBuilder()
+                                            .setStartS(time.span().lowerEndpoint())
+                                            .setEndS(time.span().upperEndpoint())
+                                            .build())));
+        }
+        return List.copyOf(adoptersById.values());
+    }
+}

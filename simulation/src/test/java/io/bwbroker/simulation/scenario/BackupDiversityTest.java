@@ -1,0 +1,114 @@
+package io.bwbroker.simulation.scenario;
+
+import static io.bwbroker.simulation.check.CheckedClient.CUSTOMER;
+import static io.bwbroker.simulation.scenario.FeedScenario.START_S;
+import static io.bwbroker.simulation.scenario.FeedScenario.createRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.proto.Feed;
+import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.FeedStatus;
+import io.bwbroker.proto.GroupStatus;
+import io.bwbroker.proto.Path;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.simulation.check.ClientCall;
+import io.bwbroker.simulation.federation.FederationSpec;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A revision is refused only if its legs cannot be diverse. */
+class BackupDiversityTest {
+    private static final FeedRevision ADD_BACKUP =
+            FeedRevision.newBuilder().setBackup(true).build();
+
+    @ParameterizedTest
+    @CsvSource({"absent, 2", "full, 2", "unreachable, 2", "free, 1"})
+    void newBackupIsSplitOnlyIfNoRouteAvoidsAllPartsOfThePrimary(String thirdRoute, int expectedCount) {
+        FeedScenario feeds = reserveOnTwoRoutes(thirdRoute.equals("absent") ? 2 : 3);
+        if (thirdRoute.equals("full")) {
+            feeds.reserve(
+                    "other", createRequest().setMbps(Scenario.CAPACITY_MBPS).setPath(createPath("c", "cz")));
+        } else if (thirdRoute.equals("unreachable")) {
+            feeds.scenario.federation.getNetwork().setCut("d0", "c", true);
+            feeds.scenario.federation.getNetwork().setCut("c", "d0", true);
+            feeds.scenario.runForMs(3_000);
+        }
+        FeedStatus quote = feeds.<FeedStatus>call(
+                        "d0", (broker, callback) -> broker.quoteRevision(CUSTOMER, "feed", ADD_BACKUP, callback))
+                .getValue();
+
+        long costMicros = feeds.revise(ADD_BACKUP.toBuilder());
+
+        assertThat(feeds.listLive(true)).hasSize(expectedCount);
+        assertThat(feeds.getHealth()).isEqualTo(Feed.Health.OK);
+        assertThat(quote.getReservationsList().stream()
+                        .mapToLong(Reservation::getTotalMicros)
+                        .sum())
+                .isEqualTo(costMicros);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"feed", "'feed,moved'", "feed:backup"})
+    void terminatedPartsAreBoughtAgainBesideALegOnTwoRoutes(String terminatedIds) {
+        FeedScenario feeds = reserveOnTwoRoutes(2);
+        feeds.revise(ADD_BACKUP.toBuilder());
+        for (String requestId : terminatedIds.split(",", -1)) {
+            feeds.terminateReservation("z", requestId);
+        }
+
+        feeds.revise(FeedRevision.newBuilder());
+
+        assertThat(feeds.getHealth()).isEqualTo(Feed.Health.OK);
+    }
+
+    @Test
+    void revisionOfThePathMovesABackupThatSharesOnlyItsTransitCarrier() {
+        FederationSpec spec = new FederationSpec();
+        List.of("d0", "a", "b", "z").forEach(id -> spec.addDomain(id, 1));
+        for (String id : List.of("a", "b", "b2")) {
+            spec.addLink(id, id.substring(0, 1), "d0", 10_000).addLink(id + "z", id.substring(0, 1), "z", 10_000);
+        }
+        Scenario scenario = new Scenario(spec, BrokerOptions.DEFAULT, Set.of());
+        scenario.reserve("feed", createRequest().setPath(createPath("a", "az")));
+        Reservation backup = scenario.reserve("backup", createRequest().setDiverseFrom("feed"))
+                .getValue();
+        String firstLinkId = backup.getPath(0).equals("b") ? "b2" : "b";
+        String lastLinkId = backup.getPath(1).equals("bz") ? "b2z" : "bz";
+
+        ClientCall<GroupStatus> call = scenario.client.reviseFeed(
+                scenario.getLeader("d0"),
+                "feed",
+                "move",
+                FeedRevision.newBuilder()
+                        .setPath(createPath(firstLinkId, lastLinkId))
+                        .build());
+        scenario.runUntilSettled();
+
+        assertThat(call.getValue().getReservationsList())
+                .extracting(Reservation::getPhase, member -> member.getPath(0))
+                .containsExactly(
+                        tuple(Reservation.Phase.CONFIRMED, firstLinkId), tuple(Reservation.Phase.CONFIRMED, "a"));
+    }
+
+    /** The match crosses a, and its extra time "moved" crosses b. */
+    private static FeedScenario reserveOnTwoRoutes(int routeCount) {
+        FeedScenario feeds = new FeedScenario(routeCount, true);
+        feeds.reserve("feed", createRequest().setPath(createPath("a", "az")));
+        feeds.extend("extra", "feed");
+        feeds.reserve(
+                "moved", ReservationRequest.newBuilder().setReplaces("extra").setPath(createPath("b", "bz")));
+        feeds.revise(FeedRevision.newBuilder().addClearedFields("path"));
+        assertThat(feeds.listLive(false).getLast().getStartS()).isEqualTo(START_S + 3_600);
+        return feeds;
+    }
+
+    private static Path.Builder createPath(String... linkIds) {
+        return Path.newBuilder().addAllLinks(List.of(linkIds));
+    }
+}
