@@ -12,7 +12,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
-from acceptance.record import PUT_STATUSES, RecordedCall
+from acceptance.record import PUT_STATUSES, FeedCall, RecordedCall
 from acceptance.times import wait_until
 from acceptance.topology import Json
 
@@ -37,15 +37,16 @@ class Response:
 
 
 class DomainClient:
-    """Thread-safe. `manifest` is the domain's element of cluster.json, and `calls` receives the recorded calls."""
+    """Thread-safe. `manifest` is the domain's element of cluster.json, and the lists receive the recorded calls."""
 
-    def __init__(self, manifest: Json, calls: list[RecordedCall]) -> None:
+    def __init__(self, manifest: Json, calls: list[RecordedCall], feed_calls: list[FeedCall]) -> None:
         self.id: str = manifest["id"]
         self.ca_file: str = manifest["ca_file"]
         self.operator_token: str = manifest["operator_token"]
         self.customer_tokens: dict[str, str] = manifest["customer_tokens"]
         self.urls: list[str] = [node["url"] for node in manifest["nodes"]]
         self._calls = calls
+        self._feed_calls = feed_calls
         self._tls_context = ssl.create_default_context(cafile=self.ca_file)
         self._idle_connections: dict[str, deque[http.client.HTTPSConnection]] = defaultdict(deque)
 
@@ -140,6 +141,25 @@ class DomainClient:
     def put_group_until_final(self, group_id: str, members: dict[str, Json]) -> Response:
         return self._repeat_until_final(f"PUT {group_id}", lambda: self.put_group_once(group_id, members))
 
+    def call_feed_once(self, feed_id: str, revision_id: str | None, body: Json | None, **options: Any) -> Response:
+        """Sends and records a revision, or the DELETE of the feed if `revision_id` is None."""
+        sent_s = time.monotonic()
+        method, suffix = ("PUT", f"/revisions/{revision_id}") if revision_id else ("DELETE", "")
+        response = self.send_once(
+            method, f"/v1/feeds/{feed_id}{suffix}", self.customer_tokens["jelvane"], body, **options
+        )
+        document = None if response.status == NO_RESPONSE else response.body
+        self._feed_calls.append(
+            FeedCall(
+                f"{self.id}/jelvane/{feed_id}", revision_id, body, sent_s, time.monotonic(), response.status, document
+            )
+        )
+        return response
+
+    def call_feed_until_final(self, feed_id: str, revision_id: str | None, body: Json | None) -> Response:
+        description = f"the change with revision_id={revision_id} of feed={feed_id}"
+        return self._repeat_until_final(description, lambda: self.call_feed_once(feed_id, revision_id, body))
+
     def _repeat_until_final(self, description: str, send_call: Callable[[], Response]) -> Response:
         def poll_response() -> Response | None:
             response = send_call()
@@ -152,14 +172,14 @@ class DomainClient:
         assert response.status == 200, response
         return response.lines
 
-    def read_pages(self, query: str, customer: str = "jelvane") -> list[list[Json]]:
+    def read_pages(self, query: str, customer: str = "jelvane", name: str = "reservations") -> list[list[Json]]:
         pages: list[list[Json]] = []
         cursor_parameter = ""
         while True:
-            path = f"/v1/reservations?{query}{cursor_parameter}"
+            path = f"/v1/{name}?{query}{cursor_parameter}"
             response = self.send_request("GET", path, self.customer_tokens[customer])
             assert response.status == 200, response
-            pages.append(response.body["reservations"])
+            pages.append(response.body[name])
             if response.body["next"] is None:
                 return pages
             cursor_parameter = f"&after={response.body['next']}"

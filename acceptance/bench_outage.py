@@ -144,7 +144,7 @@ class OutageBenchmark:
 
     def preload_federation(self) -> None:
         for manifest in json.loads((self.directory / "cluster.json").read_text())["domains"]:
-            domain = self.domains[manifest["id"]] = DomainClient(manifest, [])
+            domain = self.domains[manifest["id"]] = DomainClient(manifest, [], [])
             self.nodes += [Node(node, domain, self.directory, []) for node in manifest["nodes"]]
             self.customer_followers.append(FeedFollower(domain, "/v1/events"))
             self.operator_followers.append(FeedFollower(domain, "/v1/domain/events"))

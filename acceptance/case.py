@@ -13,6 +13,7 @@ from typing import Any, ClassVar
 from acceptance.api import DomainClient, Response
 from acceptance.change_promises import find_change_violations
 from acceptance.cluster import Cluster
+from acceptance.feed_promises import find_feed_violations
 from acceptance.observer import complete_record, wait_until_reachable
 from acceptance.promises import find_violations, list_by_outcome
 from acceptance.times import DAY_S, format_time
@@ -27,7 +28,11 @@ def assert_promises(cluster: Cluster) -> None:
     """Keeps the cluster's logs and data if the assertion fails."""
     cluster.keep_directory = True
     complete_record(cluster)
-    violations = find_violations(cluster.record) + find_change_violations(cluster.record)
+    violations = [
+        message
+        for find_messages in (find_violations, find_change_violations, find_feed_violations)
+        for message in find_messages(cluster.record)
+    ]
     assert not violations, "\n".join([f"{len(violations)} violations in {cluster.work_directory}", *violations[:10]])
     cluster.keep_directory = False
 

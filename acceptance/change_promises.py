@@ -1,6 +1,7 @@
 """Checks a record against the promises about replacements, groups and labels, which add to those of promises.py."""
 
 import json
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -99,6 +100,10 @@ def check_losers(record: Record) -> Iterator[str]:
 
 def check_inheritance(record: Record) -> Iterator[str]:
     """A document has the labels of its request, and a replacement has the omitted fields of the old reservation."""
+    relabelled_s: dict[str, float] = {}
+    for feed_call in record.feed_calls:
+        if "labels" in (feed_call.request or {}):
+            relabelled_s.setdefault(feed_call.feed_id, feed_call.sent_s)
     for call in record.calls:
         document = call.response
         if call.method != "PUT" or not document or "outcome" not in document:
@@ -111,7 +116,10 @@ def check_inheritance(record: Record) -> Iterator[str]:
         if not old and BOOK_LABEL in document.get("labels", {}):
             # The call repeats a request of `bwbroker book`, and a retry without labels inherits them.
             inherited = {"labels": record.reservations[call.reservation_id].get("labels")}
+        is_relabelled = relabelled_s.get(get_related_id(document, "feed_id") or "", math.inf) < call.received_s
         for name in INHERITED_FIELDS:
+            if name == "labels" and is_relabelled:
+                continue
             if document.get(name) != request.get(name, inherited.get(name)):
                 yield f"{name} is neither requested nor inherited: {call}"
         if old.get("start", "") > document["created_at"] and not request.keys() & {"duration_s", "end"}:

@@ -61,7 +61,7 @@ class ChangeWorkload(Workload):
         return winners + [document for document in documents if document["state"] == "scheduled"]
 
     def _create_change(self, generator: random.Random, feed: Json) -> Json:
-        other_sites = [f"site-{name}" for name in self._cluster.domains if f"site-{name}" != feed["source"]]
+        other_sites = [f"site-{name}" for name in self._site_domain_ids if f"site-{name}" != feed["source"]]
         changes: list[Json] = [
             {"start": format_time(parse_time(feed["start"]) + generator.randint(-2 * HOUR_S, 2 * HOUR_S))},
             {"duration_s": generator.randint(HOUR_S, 4 * HOUR_S)},

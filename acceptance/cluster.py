@@ -142,7 +142,9 @@ class Cluster:
         manifest_file = self.directory / "cluster.json"
         if not self.domains and manifest_file.exists():
             for manifest in json.loads(manifest_file.read_text())["domains"]:
-                domain = self.domains[manifest["id"]] = DomainClient(manifest, self.record.calls)
+                domain = self.domains[manifest["id"]] = DomainClient(
+                    manifest, self.record.calls, self.record.feed_calls
+                )
                 self.resources.callback(domain.close)
                 self.nodes += [Node(node, domain, self.directory, self.record.faults) for node in manifest["nodes"]]
         return result

@@ -1,11 +1,13 @@
 """Checks a record against the promises about outages, terminations and event feeds."""
 
+import math
 import re
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 
 from acceptance.promises import LIVE_STATES, find_request_times, get_related_id, is_reroute, list_by_outcome
-from acceptance.record import Outage, Record, is_in_progress
+from acceptance.record import Outage, Record, is_in_progress, overlaps_data_loss
 from acceptance.topology import Json, list_links
 
 # By domain ID and customer, which is empty for the operator's feed.
@@ -16,10 +18,12 @@ FEED_TYPES = ("restored", "unprotected", "protected", "revised")
 
 def check_reports(record: Record) -> Iterator[str]:
     """Whatever an outage affects is replaced, or is impaired with a final refusal of its reroute."""
+    # A route through a written-off carrier stays unreachable.
+    transient_reasons = ("timeout",) if record.write_offs else ("timeout", "unreachable")
     refused_ids = {
         get_related_id(reroute, "replaces")
         for reroute in filter(is_reroute, list_by_outcome(record, "refused"))
-        if reroute["refusal"]["reason"] not in ("timeout", "unreachable")
+        if reroute["refusal"]["reason"] not in transient_reasons
     }
     for reservation_id, reservation in record.reservations.items():
         if is_in_progress(record, reservation):
@@ -76,21 +80,43 @@ def check_reroute_costs(record: Record) -> Iterator[str]:
 
 
 def list_expected_types(reservation: Json) -> list[str]:
+    if reservation.get("written_off"):
+        return ["terminated"]
     if reservation.get("state") != "released":
         return [reservation["outcome"]]
     is_terminated = any(item["type"] == "termination" for item in reservation.get("disruptions", []))
     return ["confirmed", "replaced" if "replaced_by" in reservation else "terminated" if is_terminated else "released"]
 
 
+def may_have_lost_outage(record: Record, reservation: Json) -> bool:
+    """A recovery does not report the outage of a released reservation again, nor one withdrawn before its start."""
+    origin_id = reservation["reservation_id"].partition("/")[0]
+    return any(
+        overlaps_data_loss(record, origin_id, outage.sent_s, math.inf)
+        and outage.affects(reservation)
+        and (reservation.get("state") == "released" or outage.withdrawal_sent_s < math.inf)
+        for outage in record.outages
+    )
+
+
 def check_events(record: Record, feeds: Feeds) -> Iterator[str]:
     """Each feed reports every change of its own reservations once, and in order."""
     for (domain_id, customer), events in feeds.items():
-        if [event["seq"] for event in events] != list(range(1, len(events) + 1)):
+        steps = [later - earlier for earlier, later in pairwise([0, *(event["seq"] for event in events)])]
+        is_restored = any(restore.domain_id == domain_id for restore in record.restores)
+        if any(step < 1 or (step > 1 and not is_restored) for step in steps):
             yield f"seq has gaps in the feed of domain={domain_id} and customer={customer}"
-        actual = defaultdict(list)
-        for event in events:
+        actual: dict[str, list[Json]] = defaultdict(list)
+        repeatable_keys: set[tuple[str, str]] = set()
+        for step, event in zip(steps, events):
+            if step > 1:
+                # A recovery makes seq jump, and may then report each earlier event once more.
+                repeatable_keys = {(key, earlier["type"]) for key, values in actual.items() for earlier in values}
             reservation_id = event.get("reservation_id") or f"{domain_id}/{customer}/{event['request_id']}"
-            actual[reservation_id].append(event)
+            if (reservation_id, event["type"]) in repeatable_keys:
+                repeatable_keys.remove((reservation_id, event["type"]))
+            else:
+                actual[reservation_id].append(event)
         for reservation_id in actual.keys() | record.reservations.keys():
             reservation = record.reservations.get(reservation_id)
             if not reservation:
@@ -101,6 +127,8 @@ def check_events(record: Record, feeds: Feeds) -> Iterator[str]:
                 types = [event["type"] for event in actual[reservation_id] if event["type"] not in FEED_TYPES]
                 is_own = reservation_id.startswith(f"{domain_id}/{customer}/")
                 is_impaired = is_own and any(item["type"] == "outage" for item in reservation.get("disruptions", []))
+                if is_own and may_have_lost_outage(record, reservation):
+                    is_impaired = "impaired" in types
                 expected = list_expected_types(reservation) if is_own else []
                 if [name for name in types if name != "impaired"] != expected or is_impaired != ("impaired" in types):
                     yield f"{reservation_id} has types={types}, expected {expected} with is_impaired={is_impaired}"
@@ -132,7 +160,10 @@ def check_feed_events(record: Record, feeds: Feeds) -> Iterator[str]:
 def check_allocation_events(domain_id: str, reservation: Json, events: list[Json]) -> Iterator[str]:
     domain_ids = [hop["domain"] for hop in reservation["hops"] if "charge_micros" in hop]
     expected = []
-    if domain_id in domain_ids:
+    if reservation.get("written_off"):
+        if [event["type"] for event in events] == ["allocated", "freed"]:
+            return
+    elif domain_id in domain_ids:
         ingress, egress = list_links(reservation)[domain_ids.index(domain_id) :][:2]
         fields = {name: reservation[name] for name in ("mbps", "start", "end")} | {"ingress": ingress, "egress": egress}
         types = ("allocated", "freed") if reservation["state"] == "released" else ("allocated",)

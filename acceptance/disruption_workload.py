@@ -26,7 +26,7 @@ class DisruptionWorkload(ChangeWorkload):
 
     def __init__(self, cluster: Cluster) -> None:
         super().__init__(cluster)
-        self._feeds: Feeds = {(name, customer): [] for name in cluster.domains for customer in ("", "jelvane")}
+        self._feeds: Feeds = {(name, customer): [] for name in self._site_domain_ids for customer in ("", "jelvane")}
 
     @contextmanager
     def run_clients(self) -> Iterator[None]:
@@ -95,7 +95,9 @@ class DisruptionWorkload(ChangeWorkload):
 
     def _send_terminations(self) -> None:
         for generator, document in self._draw_confirmations(2, 0.2):
-            domain_id = generator.choice(document["hops"])["domain"]
+            domain_id = generator.choice(
+                [hop["domain"] for hop in document["hops"] if hop["domain"] in self._site_domain_ids]
+            )
             response = terminate_reservation(self._cluster, domain_id, document["reservation_id"])
             assert response.status in (200, 202, 404), response
             if response.status == 200:

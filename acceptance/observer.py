@@ -5,7 +5,7 @@ import time
 from acceptance.api import RETRYABLE_STATUSES, DomainClient
 from acceptance.cluster import Cluster
 from acceptance.promises import HOLD_RELEASE_LIMIT_S
-from acceptance.record import Record, Sample, is_in_progress
+from acceptance.record import Record, Sample, is_in_progress, split_samples
 from acceptance.times import wait_until
 from acceptance.topology import CUSTOMERS
 
@@ -14,7 +14,7 @@ LISTING_NAMES = ("holds", "decisions", "charges", "credits", "links", "allocatio
 
 def take_sample(record: Record, domain: DomainClient, timeout_s: float = 30) -> Sample | None:
     """Returns None if a random node does not answer in time. Calls for one domain must not overlap."""
-    charges = [charge for sample in record.samples if sample.domain_id == domain.id for charge in sample.new_charges]
+    charges = [charge for sample in split_samples(record, domain.id)[-1] for charge in sample.new_charges]
     last_seq = charges[-1]["seq"] if charges else 0
     sent_s = time.monotonic()
     listings = []
@@ -65,4 +65,11 @@ def complete_record(cluster: Cluster) -> None:
     wait_until("no reservation is pending or releasing", poll_reservations, timeout_s=30)
     for domain in cluster.domains.values():
         record.listings[domain.id] = {name: domain.read_listing(name) for name in LISTING_NAMES}
+    if record.feed_calls:
+        record.feeds = {
+            f"{domain.id}/jelvane/{feed['feed_id']}": feed
+            for domain in cluster.domains.values()
+            for page in domain.read_pages("limit=1000", name="feeds")
+            for feed in page
+        }
     record.listing_epoch_s = time.time()

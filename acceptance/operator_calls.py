@@ -5,7 +5,7 @@ import time
 from acceptance.api import DomainClient, Response
 from acceptance.cluster import Cluster
 from acceptance.record import Outage
-from acceptance.times import format_time
+from acceptance.times import format_time, wait_until
 from acceptance.topology import Json
 
 
@@ -37,6 +37,16 @@ def terminate_reservation(cluster: Cluster, domain_id: str, reservation_id: str)
     cluster.record.termination_sent_s.setdefault(reservation_id, time.monotonic())
     body = {"reservation_id": reservation_id, "reason": "unpaid"}
     return call_operator(cluster.domains[domain_id], "POST", "terminations", body)
+
+
+def write_off_neighbour(domain: DomainClient, neighbour_id: str) -> Json:
+    """Repeats the call until the write-off is complete."""
+
+    def poll_result() -> Json | None:
+        response = call_operator(domain, "POST", "write-offs", {"neighbour": neighbour_id, "reason": "insolvent"})
+        return response.body if response.status == 200 else None
+
+    return wait_until(f"domain={domain.id} has written off neighbour={neighbour_id}", poll_result)
 
 
 def read_event_page(domain: DomainClient, customer: str, after_seq: int, wait_s: int = 0, url: str = "") -> list[Json]:

@@ -1,4 +1,4 @@
-"""Discards the unsynced writes of all nodes at once, under load. CI omits it, since it mounts a loop device.
+"""Discards the unsynced writes of all nodes at once, under load. It mounts a loop device, so it runs only if named.
 
     scripts/check-acceptance acceptance.power_loss
 

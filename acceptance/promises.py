@@ -3,9 +3,17 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from itertools import accumulate, pairwise
+from itertools import accumulate, chain, pairwise
 
-from acceptance.record import PUT_STATUSES, RecordedCall, Record
+from acceptance.record import (
+    PUT_STATUSES,
+    Record,
+    RecordedCall,
+    find_write_off,
+    is_recovering,
+    overlaps_data_loss,
+    split_samples,
+)
 from acceptance.times import parse_time
 from acceptance.topology import Json, list_links
 
@@ -34,6 +42,10 @@ def group_by_link(loads: Iterable[Json]) -> dict[str, list[Json]]:
 
 def list_by_outcome(record: Record, outcome: str) -> list[Json]:
     return [reservation for reservation in record.reservations.values() if reservation["outcome"] == outcome]
+
+
+def list_written_off(record: Record) -> list[Json]:
+    return [reservation for reservation in record.reservations.values() if reservation.get("written_off")]
 
 
 def get_outcome(call: RecordedCall) -> str | None:
@@ -66,20 +78,43 @@ def is_reroute(reservation: Json) -> bool:
     return "replaces" in reservation and reservation["request_id"].startswith("reroute-")
 
 
+def find_feed_call_times(record: Record) -> dict[str, float]:
+    """Returns when a client first sent a revision or the DELETE of the feed, for each reservation of such a feed."""
+    sent_s = {call.feed_id: call.sent_s for call in sorted(record.feed_calls, key=lambda call: -call.sent_s)}
+    return {
+        reservation_id: sent_s[feed_id]
+        for reservation_id, reservation in record.reservations.items()
+        if (feed_id := get_related_id(reservation, "feed_id") or "") in sent_s
+    }
+
+
 def find_request_times(record: Record) -> dict[str, float]:
-    """Returns when a client first sent the PUT, or an operator the outage that caused a reroute."""
+    """Returns when a client first sent the PUT or a revision, or an operator the outage that caused a reroute."""
     times = find_send_times(record, "PUT")
+    for reservation_id, sent_s in find_feed_call_times(record).items():
+        times.setdefault(reservation_id, sent_s)
+    backups = (reservation for reservation in list_by_outcome(record, "confirmed") if "diverse_from" in reservation)
+    protected_ids = {get_related_id(backup, "feed_id") for backup in backups} & {
+        call.feed_id for call in record.feed_calls
+    }
     for reroute in filter(is_reroute, record.reservations.values()):
         old = record.reservations[get_related_id(reroute, "replaces") or ""]
         sent_times_s = (outage.sent_s for outage in record.outages if outage.affects(old))
         times[reroute["reservation_id"]] = min(sent_times_s, default=math.inf)
+        # The origin also separates legs that share a link, without a further outage.
+        if (feed_id := get_related_id(reroute, "feed_id") or "") in protected_ids:
+            times[reroute["reservation_id"]] = times[feed_id]
     return times
 
 
 def find_cancellation_times(record: Record) -> dict[str, float]:
-    """Returns when a client first sent a DELETE, or an operator a termination."""
+    """Returns when a client first sent a DELETE or a revision, or an operator a termination or a write-off."""
     times = find_send_times(record, "DELETE")
-    for reservation_id, sent_s in record.termination_sent_s.items():
+    for reservation_id, sent_s in chain(
+        record.termination_sent_s.items(),
+        find_feed_call_times(record).items(),
+        ((key, item.sent_s) for key, value in record.reservations.items() if (item := find_write_off(record, value))),
+    ):
         times[reservation_id] = min(times[reservation_id], sent_s)
     return times
 
@@ -94,19 +129,16 @@ def find_release_send_times(record: Record) -> dict[str, float]:
     return times
 
 
-def list_overlaps(record: Record, allocations: list[Json], holds: list[Json]) -> Iterator[Json]:
+def list_overlaps(members_by_id: dict[str, list[Json]], allocations: list[Json], holds: list[Json]) -> Iterator[Json]:
     """Yields negative loads, so that a link counts the larger of a change's holds and its replaced allocations.
 
-    A change is a replacement or a group. Changes of a common reservation count as one, so no allocation counts twice.
+    Changes of a common reservation count as one, so no allocation counts twice.
     """
-    members_by_group = collect_groups(record)
     changes: list[tuple[set[str], list[Json]]] = []
     allocated_ids = {allocation["reservation_id"] for allocation in allocations}
     # A committed replacement shares its load until the old reservation is released.
     for hold in holds + allocations:
-        reservation = record.reservations.get(hold["reservation_id"], {})
-        members = members_by_group.get(get_related_id(reservation, "group_id") or "", [reservation])
-        old_ids, change_holds = collect_replaced_ids(members), [hold]
+        old_ids, change_holds = collect_replaced_ids(members_by_id.get(hold["reservation_id"], [])), [hold]
         if old_ids.isdisjoint(allocated_ids):
             continue
         for other in [change for change in changes if change[0] & old_ids]:
@@ -186,6 +218,15 @@ def list_confirmed_loads(record: Record) -> Iterator[Json]:
             }
 
 
+def may_be_lost(record: Record, hold: Json, sampled_s: float) -> bool:
+    """Returns whether a restore may have removed the request of `hold`, so that no document shows what it replaces."""
+    return any(
+        hold["reservation_id"].startswith(f"{restore.domain_id}/")
+        and restore.backup_s <= sampled_s <= restore.resumed_s + hold["age_ms"] / 1000
+        for restore in record.restores
+    )
+
+
 def check_capacity(record: Record) -> Iterator[str]:
     """Promise 1, from the clients' confirmations, the final and the sampled listings, and the reported peaks."""
     capacities = record.topology.capacities
@@ -200,12 +241,14 @@ def check_capacity(record: Record) -> Iterator[str]:
     for link_ids, loads_by_id in collect_final_loads(record).items():
         if (peak_mbps := compute_peak_mbps(loads_by_id.values())) > sum(capacities[link_id] for link_id in link_ids):
             yield f"links={sorted(link_ids)} have peak_mbps={peak_mbps} according to all domains and origins"
+    members_by_id = collect_changes(record)
     for sample in record.samples:
         # An allocation in both listings existed when the holds were listed.
         later_ids = {allocation["reservation_id"] for allocation in sample.allocations_after}
         allocations = [line for line in sample.allocations_before if line["reservation_id"] in later_ids]
-        overlaps = list(list_overlaps(record, allocations, sample.holds))
-        for link_id, loads in group_by_link(allocations + sample.holds + overlaps).items():
+        holds = [hold for hold in sample.holds if not may_be_lost(record, hold, sample.sent_s)]
+        overlaps = list(list_overlaps(members_by_id, allocations, holds))
+        for link_id, loads in group_by_link(allocations + holds + overlaps).items():
             if (peak_mbps := compute_peak_mbps(loads)) > capacities[link_id]:
                 yield f"link={link_id} has allocations and holds with peak_mbps={peak_mbps}"
         for link in sample.links:
@@ -219,12 +262,21 @@ def check_refusals(record: Record) -> Iterator[str]:
     refused_s = find_answer_times(record, "outcome", "refused")
     released_s = find_answer_times(record, "state", "released")
     reservations_by_link = group_by_link(list_by_outcome(record, "confirmed"))
+    # A request with 410 may have been committed until the write-off, and its document has no path.
+    for reservation in list_written_off(record):
+        for link_id in record.topology.capacities:
+            reservations_by_link[link_id] += [reservation] * may_use_link(record, reservation, link_id)
     decisions = collect_decisions(record)
-    members_by_group = collect_groups(record)
+    members_by_id = collect_changes(record)
     for reservation in list_by_outcome(record, "refused"):
         reservation_id, refusal = reservation["reservation_id"], reservation["refusal"]
         for hop in reservation["hops"]:
-            if (hop["domain"], reservation_id, hop["decision"]) not in decisions or "charge_micros" in hop:
+            # No neighbour stores a decision without a charge, and a written-off domain lists nothing.
+            is_decision_required = hop["domain"] in record.listings and not overlaps_data_loss(
+                record, hop["domain"], put_sent_s[reservation_id], refused_s[reservation_id]
+            )
+            is_listed = (hop["domain"], reservation_id, hop["decision"]) in decisions
+            if (is_decision_required and not is_listed) or "charge_micros" in hop:
                 yield f"the refused {reservation_id} has hop={hop} with a charge or without a listed decision"
         if refusal["reason"] == "capacity" and not any(
             outage.affects(reservation | {"path": [refusal["link"]]})
@@ -233,9 +285,8 @@ def check_refusals(record: Record) -> Iterator[str]:
             and put_sent_s[reservation_id] <= outage.withdrawal_accepted_s
             for outage in record.outages
         ):
-            group_id = get_related_id(reservation, "group_id")
-            members = members_by_group[group_id] if group_id else [reservation]
-            replaced_ids = collect_replaced_ids(members)
+            members = members_by_id[reservation_id]
+            replaced_ids = collect_replaced_ids(members if "group_id" in reservation else [reservation])
             possibly_concurrent = [
                 other
                 for other in reservations_by_link[refusal["link"]]
@@ -263,6 +314,23 @@ def collect_groups(record: Record) -> dict[str, list[Json]]:
     return members_by_group
 
 
+def collect_changes(record: Record) -> dict[str, list[Json]]:
+    """Returns for each reservation ID the members of its group or revision, or else only that reservation.
+
+    No document names its revision, so the revisions of one feed within one second count as one.
+    """
+    revised_ids = find_feed_call_times(record).keys() - find_send_times(record, "PUT").keys()
+    members_by_key: dict[object, list[Json]] = defaultdict(list)
+    for reservation_id, reservation in record.reservations.items():
+        if reservation_id in revised_ids and not is_reroute(reservation):
+            members_by_key[get_related_id(reservation, "feed_id"), reservation["created_at"]].append(reservation)
+        elif "group_id" in reservation:
+            members_by_key["group", get_related_id(reservation, "group_id")].append(reservation)
+        else:
+            members_by_key[reservation_id].append(reservation)
+    return {member["reservation_id"]: members for members in members_by_key.values() for member in members}
+
+
 def collect_decisions(record: Record) -> set[tuple[str, str, str]]:
     return {
         (domain_id, line["reservation_id"], line["decision"])
@@ -284,16 +352,19 @@ def check_durability(record: Record) -> Iterator[str]:
             for reservation in list_by_outcome(record, "confirmed")
             if domain_id in (record.topology.resolve_domains(reservation) or [])
         }
-        charged_s: dict[str, float] = {}
-        last_sample_s = -math.inf
-        for sample in (sample for sample in record.samples if sample.domain_id == domain_id):
-            charged_s |= {charge["reservation_id"]: last_sample_s for charge in sample.new_charges}
-            last_sample_s = sample.sent_s
+        for samples in split_samples(record, domain_id):
+            charged_s: dict[str, float] = {}
+            last_sample_s = -math.inf
+            for sample in samples:
+                charged_s |= {charge["reservation_id"]: last_sample_s for charge in sample.new_charges}
+                if not is_recovering(record, domain_id, sample.sent_s):
+                    last_sample_s = sample.sent_s
+            for reservation_id in reservations:
+                # charged_s is the start of the last sample that did not list the charge.
+                if charged_s.get(reservation_id, last_sample_s) > confirmed_s[reservation_id]:
+                    yield f"domain={domain_id} listed no charge for {reservation_id} after its confirmation"
         allocations = {line["reservation_id"]: line for line in listings["allocations"]}
         for reservation_id, reservation in reservations.items():
-            # charged_s is the start of the last sample that did not list the charge.
-            if charged_s.get(reservation_id, last_sample_s) > confirmed_s[reservation_id]:
-                yield f"domain={domain_id} listed no charge for {reservation_id} after its confirmation"
             if (domain_id, reservation_id, "admit") not in decisions:
                 yield f"domain={domain_id} has no admit decision for {reservation_id}"
             if reservation["state"] != "released" and parse_time(reservation["end"]) > record.listing_epoch_s:
@@ -333,7 +404,11 @@ def check_disruption_causes(record: Record) -> Iterator[str]:
     for reservation_id, reservation in record.reservations.items():
         for item in reservation.get("disruptions", []):
             if item["type"] == "termination":
-                has_cause = reservation_id in record.termination_sent_s
+                # The document of a request with 410 has no path.
+                is_written_off = record.write_offs and reservation.get("written_off")
+                has_cause = bool(
+                    reservation_id in record.termination_sent_s or is_written_off or find_write_off(record, reservation)
+                )
             else:
                 has_cause = any(
                     outage.link_id == item["link"] and outage.affects(reservation) for outage in record.outages
@@ -357,10 +432,38 @@ def compute_credit_micros(record: Record, reservation: Json, domain_id: str) -> 
     return usage_micros * unused_s // duration_s + (fee_micros if is_shared else 0)
 
 
+def find_relayed_credit_micros(record: Record, reservation: Json, domain_id: str) -> int | None:
+    """Returns the credit of an undisrupted release, if the domain has listed that amount.
+
+    The known issue dead-19: a carrier has relayed the release and died, so the origin does not learn that credit.
+    """
+    credit_micros = compute_credit_micros(record, reservation | {"disruptions": []}, domain_id)
+    entries = ((line["reservation_id"], line["amount_micros"]) for line in record.listings[domain_id]["credits"])
+    return credit_micros if (reservation["reservation_id"], credit_micros) in entries else None
+
+
+def check_written_off_charges(record: Record) -> Iterator[str]:
+    """A domain has no record of a request with 410, or one charge and its full credit."""
+    for reservation in list_written_off(record):
+        reservation_id = reservation["reservation_id"]
+        for domain_id, listings in record.listings.items():
+            charges, credits = (
+                [
+                    (line["amount_micros"], line["downstream_micros"])
+                    for line in listings[name]
+                    if line["reservation_id"] == reservation_id
+                ]
+                for name in ("charges", "credits")
+            )
+            if charges != credits or len(charges) > 1:
+                yield f"domain={domain_id} has {charges=} and {credits=} for the written-off {reservation_id}"
+
+
 def check_charges(record: Record) -> Iterator[str]:
     """Promise 4: the ledgers equal those that follow from the tariffs and the confirmed reservations."""
     yield from check_disruption_causes(record)
     topology = record.topology
+    release_sent_s = find_release_send_times(record)
     expected: dict[str, Counter[tuple[object, ...]]] = {"charges": Counter(), "credits": Counter()}
     for reservation in list_by_outcome(record, "confirmed"):
         reservation_id, mbps = reservation["reservation_id"], reservation["mbps"]
@@ -374,22 +477,31 @@ def check_charges(record: Record) -> Iterator[str]:
             yield f"{reservation_id} has total_micros={reservation['total_micros']}, expected {sum(prices)}"
         payers = [reservation_id.split("/")[1], *domain_ids]
         for index, domain_id in enumerate(domain_ids):
+            if domain_id not in record.listings:
+                continue
             expected["charges"][domain_id, reservation_id, prices[index], payers[index], sum(prices[index + 1 :])] += 1
             if reservation["state"] == "released":
                 credit_micros = compute_credit_micros(record, reservation, domain_id)
-                expected["credits"][domain_id, reservation_id, credit_micros] += 1
                 if reservation["credit_micros_by_domain"][domain_id] != credit_micros:
                     yield f"{reservation_id} does not state credit_micros={credit_micros} for domain={domain_id}"
+                write_off = find_write_off(record, reservation)
+                if write_off and write_off.domain_id in domain_ids[:index]:
+                    if release_sent_s[reservation_id] < write_off.stopped_s:
+                        credit_micros = find_relayed_credit_micros(record, reservation, domain_id) or credit_micros
+                expected["credits"][domain_id, reservation_id, credit_micros] += 1
+    yield from check_written_off_charges(record)
+    written_off_ids = {reservation["reservation_id"] for reservation in list_written_off(record)}
     for name, fields in (("charges", ("payer", "downstream_micros")), ("credits", ())):
         actual = Counter(
             (domain_id, *(line[field] for field in ("reservation_id", "amount_micros", *fields)))
             for domain_id, listings in record.listings.items()
             for line in listings[name]
+            if line["reservation_id"] not in written_off_ids
         )
         yield from (f"missing from the {name}: {entry}" for entry in expected[name] - actual)
         yield from (f"unexpected among the {name}: {entry}" for entry in actual - expected[name])
     for domain_id, listings in record.listings.items():
-        sampled = [line for sample in record.samples if sample.domain_id == domain_id for line in sample.new_charges]
+        sampled = [line for sample in split_samples(record, domain_id)[-1] for line in sample.new_charges]
         if sampled != listings["charges"][: len(sampled)]:
             yield f"domain={domain_id} has changed or removed a charge that it had listed"
         for name in ("decisions", "charges", "credits"):
@@ -400,12 +512,25 @@ def check_charges(record: Record) -> Iterator[str]:
 
 def check_idempotence(record: Record) -> Iterator[str]:
     """Promise 5: every final answer equals the origin's document, and no call sees an earlier state than one before."""
-    known_s = find_answer_times(record, "outcome", "pending", "confirmed", "refused")
+    # No neighbour stores an undecided request, so a restore of its origin loses it.
+    calls = [
+        call
+        for call in record.calls
+        if get_outcome(call) != "pending"
+        or not overlaps_data_loss(record, call.reservation_id.partition("/")[0], call.sent_s, call.received_s)
+    ]
+    known_s = find_first_times(filter(get_outcome, calls), lambda call: call.received_s)
     final_s = find_answer_times(record, "outcome", "confirmed", "refused")
+    written_off_s = find_first_times((call for call in calls if call.status == 410), lambda call: call.received_s)
+    written_off_ids = {reservation["reservation_id"] for reservation in list_written_off(record)}
     released_s = find_answer_times(record, "state", "released")
     release_sent_s = find_release_send_times(record)
-    for call in record.calls:
+    for call in calls:
         reservation_id, outcome = call.reservation_id, get_outcome(call)
+        if call.status == 410 and reservation_id not in written_off_ids:
+            yield f"the origin does not list {reservation_id} as written off: {call}"
+        if call.sent_s > written_off_s[reservation_id] and (outcome or call.status == 404):
+            yield f"{reservation_id} got another answer after 410: {call}"
         if call.sent_s > known_s[reservation_id] and call.status == 404:
             yield f"{reservation_id} became unknown: {call}"
         if not outcome or not call.response:

@@ -22,6 +22,7 @@ class RollingUpgradeTest(FaultTestCase):
     topology = test_change_faults.TOPOLOGY
     workload_class: ClassVar[type[DisruptionWorkload]] = IsolatedDisruptionWorkload
     workload: DisruptionWorkload
+    needs_upgraded_origins = False
 
     def setUp(self) -> None:
         # The launcher may have to build first, which must not happen while nodes are down.
@@ -72,6 +73,8 @@ class RollingUpgradeTest(FaultTestCase):
             self.assertLess(response.status, 500, response)
             wait_until("both old nodes stop", lambda: not leader.find_pid() and not outdated.find_pid())
             self.upgrade_nodes([])
+            if self.needs_upgraded_origins:
+                self.upgrade_nodes(self.cluster.list_nodes("b", "c", "d"))
         self.assert_consistent_records()
 
 
@@ -90,3 +93,5 @@ class RacingDisruptionUpgradeTest(RollingUpgradeTest):
         RollingUpgradeTest.topology.links,
     )
     workload_class = DisruptionWorkload
+    # An origin on afa51d9 does not reroute after the withdrawal of an access link's outage, until it is upgraded.
+    needs_upgraded_origins = True

@@ -34,20 +34,23 @@ class RingFaultTestCase(FaultTestCase):
         self.assertEqual(find_disruption_violations(self.cluster.record, feeds)[:5], [])
         self.assertEqual(list(check_feed_events(self.cluster.record, feeds))[:5], [])
 
-    def run_faults(self, finish_round=lambda: None):
+    def run_fault_round(self, killed_domain_ids):
         list_nodes = self.cluster.list_nodes
+        leaders = self.find_leaders(killed_domain_ids)
+        signal_nodes(leaders, SIGKILL)
+        start_processes(leaders)
+        self.workload.wait_for_confirmations(40)
+        with pause_nodes(self.find_leaders(DOMAIN_IDS)):
+            time.sleep(2)
+        self.workload.wait_for_confirmations(40)
+        with firewall.partition_nodes(self.cluster, list_nodes("a", "b"), list_nodes("c", "d"), False):
+            time.sleep(1.5)
+        self.workload.wait_for_confirmations(40)
+
+    def run_faults(self, finish_round=lambda: None):
         with self.run_workload():
             for domain_ids in ("ac", "bd"):
-                leaders = self.find_leaders(domain_ids)
-                signal_nodes(leaders, SIGKILL)
-                start_processes(leaders)
-                self.workload.wait_for_confirmations(40)
-                with pause_nodes(self.find_leaders(DOMAIN_IDS)):
-                    time.sleep(2)
-                self.workload.wait_for_confirmations(40)
-                with firewall.partition_nodes(self.cluster, list_nodes("a", "b"), list_nodes("c", "d"), False):
-                    time.sleep(1.5)
-                self.workload.wait_for_confirmations(40)
+                self.run_fault_round(domain_ids)
                 finish_round()
             signal_nodes(self.cluster.nodes, SIGKILL)
             start_processes(self.cluster.nodes)

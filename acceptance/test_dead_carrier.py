@@ -7,7 +7,13 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from acceptance.case import ClusterTestCase, create_request_id
 from acceptance.cluster import pause_nodes, signal_nodes, start_processes
-from acceptance.operator_calls import call_operator, declare_outage, read_events, terminate_reservation
+from acceptance.operator_calls import (
+    call_operator,
+    declare_outage,
+    read_events,
+    terminate_reservation,
+    write_off_neighbour,
+)
 from acceptance.times import HOUR_S, wait_until
 from acceptance.topologies import create_topology
 from acceptance.topology import create_domain, create_link
@@ -36,12 +42,7 @@ class DeadCarrierTestCase(ClusterTestCase):
         leader.start_process()
 
     def write_off(self, domain_id):
-        def poll_result():
-            body = {"neighbour": "dead", "reason": "insolvent"}
-            response = call_operator(self.domains[domain_id], "POST", "write-offs", body)
-            return response.status == 200 and response.body
-
-        return wait_until(f"{domain_id} has written the carrier off", poll_result)
+        return write_off_neighbour(self.domains[domain_id], "dead")
 
 
 class ChangeAroundDeadCarrierTest(DeadCarrierTestCase):

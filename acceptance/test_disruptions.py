@@ -14,6 +14,7 @@ from acceptance.operator_calls import (
     terminate_reservation,
     withdraw_outage,
 )
+from acceptance.record import WriteOff
 from acceptance.times import HOUR_S, wait_until
 from acceptance.topologies import create_topology
 from acceptance.topology import create_domain, create_link, create_site
@@ -184,8 +185,7 @@ class WriteOffTest(DisruptionTestCase):
         for path in ("links/a-b", "descriptors/a"):
             self.assert_problem(call_operator(b, "DELETE", path), 409)
 
-        self.cluster.record.termination_sent_s[feed["reservation_id"]] = time.monotonic()
-        self.cluster.record.has_write_off = True
+        self.cluster.record.write_offs.append(WriteOff("a", time.monotonic()))
         answer = self.assert_status(call_operator(b, "POST", "write-offs", write_off), 200)
         self.assertEqual((answer["hold_count"], answer["allocation_count"]), (1, 1))
         wait_until("z is free", lambda: not z.read_listing("holds") + z.read_listing("allocations"))
@@ -193,6 +193,8 @@ class WriteOffTest(DisruptionTestCase):
 
         start_processes(self.cluster.list_nodes("a"))
         self.assert_problem(self.origin.call_until_final("PUT", request_id, body), 410)
+        for domain_id in self.domains:
+            self.assertEqual(self.list_records(domain_id, "charges", {"reservation_id": f"a/jelvane/{request_id}"}), [])
         self.wait_for_state(feed, "released")
         self.assertEqual({link["id"]: link["peak_total_mbps"] for link in b.read_listing("links")}["z-b"], 12_000)
         self.run_command("audit")

@@ -28,6 +28,7 @@ class Workload:
     def __init__(self, cluster: Cluster) -> None:
         self.requests: dict[str, tuple[DomainClient, Json]] = {}
         self._cluster = cluster
+        self._site_domain_ids = [name for name in cluster.domains if f"site-{name}" in cluster.record.topology.owners]
         self._request_indexes = itertools.count()
         self._first_start_s = time.time() + DAY_S
         self._stop_event = threading.Event()
@@ -106,7 +107,7 @@ class Workload:
         return f"feed-{index}"
 
     def _create_body(self, generator: random.Random, index: int) -> Json:
-        origin_id, destination_id = generator.sample(list(self._cluster.domains), 2)
+        origin_id, destination_id = generator.sample(self._site_domain_ids, 2)
         start_s = self._first_start_s + index // REQUESTS_PER_DAY * DAY_S + generator.randrange(3) * HOUR_S
         return {
             "source": f"site-{origin_id}",

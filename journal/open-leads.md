@@ -14,7 +14,6 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 | Money | A revision that a new leader continues over 60 s after the end of its running part may be refused with `interval_ended`. |
 | Holds | `chaos rolled-back-disk-worst-case` once kept holds for 13.5 s, with a clean audit, at a load average of 70 to 90 on 32 cores. That resembles replica-8, but the cause was not traced. |
 | Feeds | In one of four fault runs, the listing of feeds had a rerouted backup as `releasing`, and that of reservations as `released`. The reroute was 2 s old, so the two reads may have raced. |
-| Upgrades | In 1 of 9 runs from `afa51d9`, `RacingDisruptionUpgradeTest.test_old_follower_of_a_new_leader_stops_until_it_is_upgraded` ended with an impaired reservation and no refused reroute. That was before the fix of upgrade-12. |
 | Upgrades | The repair of a feed that `adc90eb` has migrated splits off a rebooking, which changes that feed's ID. |
 | Restores | Neighbours keep deposits without a quota. |
 | Checks | `ChangeFaultTest` once had a reservation `releasing` after its replacement's 201, at a load average of 100. |

@@ -17,4 +17,12 @@ determine it only if the whole path is upgraded. The checkers of the earlier rel
 **Fix.** The checker is unchanged, and the workload is split. The two orders differ only by the setup fee. `RacingDisruptionUpgradeTest` keeps the races, without setup fees. `RollingUpgradeTest` keeps the
 fees, and its operators disrupt reservations that no client changes. The fee of a raced reservation beside an earlier release is no longer checked.
 
-**Limits.** `scripts/check-upgrade` runs both. It is no stage of CI: with two clusters at a time on a busy machine it took 22 minutes, and one test failed for a cause in `open-leads.md`.
+## "impaired, but no reroute was refused"
+
+**Symptom.** `RacingDisruptionUpgradeTest.test_old_follower_of_a_new_leader_stops_until_it_is_upgraded` failed with that message in 1 of 9 runs from afa51d9.
+
+**Cause.** The run kept no record, so the cause is inferred from the one that reproduces. An origin on afa51d9 does not reroute while an access link is out, and does not look again when that outage is
+withdrawn. An outage of the destination's access link, one of a link of the path, and the withdrawal of the first gave the same message on real nodes of afa51d9. After their upgrade the check passed. Only this
+class withdraws outages, and only this test left origins on the earlier release.
+
+**Fix.** In that class the test now ends by upgrading the other three carriers under load. The check is unchanged, and `RollingUpgradeTest` still ends with mixed releases.
