@@ -2,6 +2,7 @@
 
 import fcntl
 import json
+import shutil
 import subprocess
 import time
 import unittest
@@ -112,6 +113,21 @@ class RestoredTokenTest(unittest.TestCase):
         self.check_command("cluster", "up", "--no-wait")
         self.check_command("carrier", "token", "list")
         self.assertEqual(call_operator(self.domain, "GET", "tokens").status, 401)
+
+    def test_repetition_of_an_interrupted_rotation_revokes_the_old_token(self):
+        # The command writes the customers' directories after cluster.json, and before its revocation.
+        customers_path = self.cluster.directory / "customers"
+        shutil.rmtree(customers_path, ignore_errors=True)
+        customers_path.touch()
+        self.assertNotEqual(self.cluster.run_command("carrier", "token", "rotate", "second").returncode, 0)
+        self.assertNotIn(self.domain.operator_token, (self.cluster.directory / "cluster.json").read_text())
+        self.assertEqual(call_operator(self.domain, "GET", "tokens").status, 200)
+        customers_path.unlink()
+
+        self.check_command("carrier", "token", "rotate", "second")
+
+        self.assertEqual(call_operator(self.domain, "GET", "tokens").status, 401)
+        self.check_command("carrier", "token", "list")
 
     def test_token_that_was_rotated_after_the_backup_stays_revoked(self):
         self.check_command("carrier", "backup", self.backup_file)

@@ -10,7 +10,7 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 | Audit | For released and ended reservations it now skips the checks of sites and links, even if nothing was removed. That is looser than operator-4 needs. |
 | Guards | Large bodies with unknown tokens could fill the buffer of callers that have not authenticated. |
 | Replicas | A single node's advice to delete the progress file may not work. `ForkDetector` has had no independent test on real nodes. |
-| Operations | An interrupted `token rotate` may not be repeatable. No alert covers an isolated follower. The systemd unit has never run under systemd. |
+| Operations | No alert covers an isolated follower. The systemd unit has never run under systemd. |
 | Money | A revision that a new leader continues over 60 s after the end of its running part may be refused with `interval_ended`. |
 | Holds | `chaos rolled-back-disk-worst-case` once kept holds for 13.5 s, with a clean audit, at a load average of 70 to 90 on 32 cores. That resembles replica-8, but the cause was not traced. |
 | Feeds | In one of four fault runs, the listing of feeds had a rerouted backup as `releasing`, and that of reservations as `released`. The reroute was 2 s old, so the two reads may have raced. |

@@ -186,9 +186,12 @@ final class Carrier {
         });
     }
 
+    OperatorClient openClient(String token) {
+        return new OperatorClient(new Connection(directory, null).createEndpoint(readDomain()), token);
+    }
+
     boolean isTokenRevoked(String token) {
-        try (OperatorClient client =
-                new OperatorClient(new Connection(directory, null).createEndpoint(readDomain()), token)) {
+        try (OperatorClient client = openClient(token)) {
             client.getDirectory();
             return false;
         } catch (RejectedException rejection) {

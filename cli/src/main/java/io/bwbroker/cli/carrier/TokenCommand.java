@@ -1,12 +1,17 @@
 package io.bwbroker.cli.carrier;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.bwbroker.cli.support.ClusterManifest;
 import io.bwbroker.cli.support.ClusterManifest.Domain;
 import io.bwbroker.cli.support.CommandException;
+import io.bwbroker.client.OperatorClient;
 import io.bwbroker.core.model.names.Tokens;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -61,18 +66,41 @@ final class TokenCommand {
             @Mixin Carrier carrier, @Parameters(paramLabel = "ID", description = ID_DESCRIPTION) String id)
             throws IOException {
         try (var _ = carrier.acquireLock()) {
-            String oldId = findCurrentTokenId(carrier);
+            if (revokeReplacedToken(carrier) && id.equals(findCurrentTokenId(carrier))) {
+                return;
+            }
+            String oldToken = carrier.readDomain().operatorToken();
             String token = requestToken(carrier, id, null);
             Files.writeString(
                     carrier.getFiles().getReplacedTokensFile(),
-                    Tokens.hashToken(carrier.readDomain().operatorToken()) + "\n",
+                    Tokens.hashToken(oldToken) + "\n",
                     StandardOpenOption.CREATE,
                     StandardOpenOption.APPEND,
                     StandardOpenOption.SYNC);
+            ClusterManifest.writePrivateFile(carrier.getFiles().getUnrevokedTokenFile(), oldToken);
             writeTokens(carrier, token, carrier.readDomain().customerTokens());
-            carrier.call("DELETE", "tokens", oldId, null);
-            System.out.println("cluster.json has the operator token " + id + ". Revoked " + oldId + ".");
+            revokeReplacedToken(carrier);
         }
+    }
+
+    /** Finishes a rotation that has written cluster.json, and returns whether there was one. */
+    private static boolean revokeReplacedToken(Carrier carrier) throws IOException {
+        Path file = carrier.getFiles().getUnrevokedTokenFile();
+        String oldToken = Files.exists(file) ? Files.readString(file) : null;
+        if (oldToken == null || oldToken.equals(carrier.readDomain().operatorToken())) {
+            return false;
+        }
+        String message = "cluster.json has the operator token " + findCurrentTokenId(carrier) + ".";
+        if (!carrier.isTokenRevoked(oldToken)) {
+            try (OperatorClient client = carrier.openClient(oldToken)) {
+                String oldId = findCurrentTokenId(client.list("/v1/domain/tokens", JsonNode.class));
+                carrier.call("DELETE", "tokens", oldId, null);
+                message += " Revoked " + oldId + ".";
+            }
+        }
+        Files.delete(file);
+        System.out.println(message);
+        return true;
     }
 
     @Command(name = "revoke", description = "Revokes a token at once. Reservations that were made with it stay.")
@@ -111,7 +139,11 @@ final class TokenCommand {
     }
 
     private static String findCurrentTokenId(Carrier carrier) {
-        return carrier.list("tokens").stream()
+        return findCurrentTokenId(carrier.list("tokens"));
+    }
+
+    private static String findCurrentTokenId(List<JsonNode> tokens) {
+        return tokens.stream()
                 .filter(token -> token.path("current").asBoolean())
                 .findFirst()
                 .orElseThrow(() -> new CommandException("the operator token in cluster.json has just been revoked"))

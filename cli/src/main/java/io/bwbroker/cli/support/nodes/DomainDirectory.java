@@ -35,4 +35,9 @@ public record DomainDirectory(Path path) {
     public Path getReplacedTokensFile() {
         return path.resolve("replaced-tokens");
     }
+
+    /** Has the former operator token until its rotation has revoked it. */
+    public Path getUnrevokedTokenFile() {
+        return path.resolve("unrevoked-token");
+    }
 }
