@@ -37,11 +37,35 @@ def check_reports(record: Record) -> Iterator[str]:
                 yield f"{reservation_id} is impaired, but no reroute was refused"
 
 
-def adds_load(record: Record, reservation: Json, outage: Outage) -> bool:
-    """Returns whether `reservation` needs more during `outage` than the one that it has replaced had on that link."""
-    old = record.reservations.get(get_related_id(reservation, "replaces") or "")
+def find_continued(record: Record, reservation: Json) -> Json | None:
+    """Returns what `reservation` has replaced, or the reservation whose later part it keeps after a split."""
+    if "replaces" in reservation:
+        old = record.reservations.get(get_related_id(reservation, "replaces") or "")
+        return old if old and get_related_id(old, "replaced_by") == reservation["reservation_id"] else None
+    if reservation["request_id"].startswith("revision-"):
+        for sibling in list_by_outcome(record, "confirmed"):
+            if "replaces" in sibling and sibling["end"] < reservation["start"]:
+                old = find_continued(record, sibling)
+                if (
+                    old
+                    and all(sibling[field] == reservation[field] for field in ("feed_id", "created_at", "path", "mbps"))
+                    and old["end"] == reservation["end"]
+                ):
+                    return old
+    return None
+
+
+def adds_load(record: Record, reservation: Json, outage: Outage, requested_s: float) -> bool:
+    """Returns whether `reservation` needs more during `outage` than its predecessor still had booked on that link."""
+    old = find_continued(record, reservation)
     return not (
         old
+        and not any(
+            call.reservation_id == old["reservation_id"]
+            and call.received_s < requested_s < float("inf")
+            and (call.response or {}).get("state") in ("releasing", "released")
+            for call in record.calls
+        )
         and outage.affects(old)
         and old["mbps"] >= reservation["mbps"]
         and old["start"] <= max(reservation["start"], outage.start)
@@ -58,7 +82,7 @@ def check_outages(record: Record) -> Iterator[str]:
         for outage in record.outages:
             if outage.accepted_s < put_sent_s[reservation_id] and outage.affects(reservation):
                 if answered_s.get(reservation_id, float("inf")) <= outage.withdrawal_sent_s:
-                    if adds_load(record, reservation, outage):
+                    if adds_load(record, reservation, outage, put_sent_s[reservation_id]):
                         yield f"{reservation_id} was sold during outage={outage}"
 
 

@@ -6,7 +6,7 @@ import unittest
 from contextlib import closing
 from dataclasses import replace
 
-from acceptance import change_promises, promises
+from acceptance import change_promises, disruption_promises, promises
 from acceptance.case import assert_promises
 from acceptance.cluster import Cluster
 from acceptance.observer import wait_until_reachable
@@ -193,6 +193,16 @@ class FalsifiedChangeRecordTest(unittest.TestCase):
             self.assert_violation(change_promises.check_winners, "was not released after")
         self.record.faults = [Fault({"b"}, winner_s, winner_s)]
         self.assertEqual(list(change_promises.check_winners(self.record)), [])
+
+    def test_replacement_during_an_outage_of_a_reservation_that_was_not_booked(self):
+        old = self.documents["old"]
+        accepted_s = (self.calls["sibling"].received_s + self.calls["winner"].sent_s) / 2
+        self.record.outages.append(Outage("ab", old["start"], old["end"], accepted_s, accepted_s))
+        self.assertEqual(list(disruption_promises.check_outages(self.record)), [])
+        for falsify in (lambda: old.pop("replaced_by"), lambda: setattr(self.calls["old"], "received_s", accepted_s)):
+            old["replaced_by"] = "winner"
+            falsify()
+            self.assert_violation(disruption_promises.check_outages, "winner was sold during")
 
     def test_race_without_a_winner(self):
         self.documents["old"]["state"] = "scheduled"

@@ -4,7 +4,6 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 
 | Area | Lead |
 | --- | --- |
-| Feeds | One `ok` feed's last event was `unprotected`. Tightened admission rules refuse reroutes of booked feeds. |
 | Restores | A run of mixed calls with restores and rollbacks failed 22 checks, of which only a few were traced, to known losses. A restore shifts a feed's `created_at` by seconds, and `changed_by` can name an older change. |
 | Restores | An old copy of a carrier's directory would publish a retired CA again. A neighbour that is imported after `resume` is scanned while the domain serves. |
 | Audit | For released and ended reservations it now skips the checks of sites and links, even if nothing was removed. That is looser than operator-4 needs. |
@@ -13,7 +12,6 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 | Operations | No alert covers an isolated follower. The systemd unit has never run under systemd. |
 | Money | A revision that a new leader continues over 60 s after the end of its running part may be refused with `interval_ended`. |
 | Holds | `chaos rolled-back-disk-worst-case` once kept holds for 13.5 s, with a clean audit, at a load average of 70 to 90 on 32 cores. That resembles replica-8, but the cause was not traced. |
-| Feeds | In one of four fault runs, the listing of feeds had a rerouted backup as `releasing`, and that of reservations as `released`. The reroute was 2 s old, so the two reads may have raced. |
 | Upgrades | The repair of a feed that `adc90eb` has migrated splits off a rebooking, which changes that feed's ID. |
 | Restores | Neighbours keep deposits without a quota. |
 | Checks | `ChangeFaultTest` once had a reservation `releasing` after its replacement's 201, at a load average of 100. |
@@ -21,5 +19,5 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 | Commands | `10:30pm-03:00` is read as a time with an offset, as in `adc90eb`, although it can be a range. |
 | Guards | Parallel reads of several large feeds took a leader's heap to 495 of 512 MiB. The queue of `ApiCall.respondJson` has no bound. |
 | Commands | `extend` buys a released primary or backup again. A row with 14 labels gets 400 after a label was added elsewhere. A row that moves between two files may be confirmed by one sync and released by the other. |
-| Feeds | After `replaces` with new labels, `extend_s` bought its part with the old ones. The kept `path` of a terminated primary is not deposited, nor shown. |
+| Feeds | The kept `path` of a terminated primary is not deposited, nor shown. |
 | Upgrades | The restore of a backup from before an upgrade under load had four conflicts on one site, probably from releases within the domain that precede the first deposit. |

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the reservations that a member of a transaction must be diverse from. A primary avoids every backup of the same time. A
- * backup avoids the leg that its {@code diverse_from} names, and by default the primary.
+ * backup avoids the leg that its {@code diverse_from} names, and by default the primary. In a revision it also avoids the primary, unless
+ * that leg is another backup which the feed still has.
  */
 final class Diversity {
     static final int MAX_BACKUP_DEPTH = 4;
@@ -54,7 +55,10 @@ final class Diversity {
             return List.of();
         }
         Reservation named = findNamed(member);
-        return members.stream().filter(other -> protects(member, named, other)).toList();
+        boolean avoidsPrimary = avoidsPrimary(member);
+        return members.stream()
+                .filter(other -> protects(member, named, avoidsPrimary, other))
+                .toList();
     }
 
     /** Returns the routes to avoid among the reservations that stay booked. */
@@ -87,8 +91,9 @@ final class Diversity {
                         && member.getRequest().getReplaces().equals(named.getRequestId())
                 ? named.getRequestId()
                 : "";
+        boolean avoidsPrimary = avoidsPrimary(member);
         Predicate<Reservation> isAvoided =
-                other -> (protects(member, named, other) || (avoidsBackups && isBackupOf(other, member)))
+                other -> (protects(member, named, avoidsPrimary, other) || (avoidsBackups && isBackupOf(other, member)))
                         && (!endingIds.contains(other.getRequestId())
                                 || other.getRequestId().equals(avoidedEndingId));
         return candidates.stream()
@@ -161,12 +166,29 @@ final class Diversity {
         return last;
     }
 
-    private static boolean protects(Reservation member, @Nullable Reservation named, Reservation other) {
+    /** Returns whether the {@code diverse_from} of {@code backup} names another backup leg that its feed still has. */
+    static boolean followsOtherBackup(Feeds feeds, Reservation backup) {
+        Reservation named = feeds.findReservation(
+                backup.getCustomer(), Requests.getEffective(backup).getDiverseFrom());
+        return named != null
+                && !Reservations.isPrimary(named)
+                && named.getFeedId().equals(backup.getFeedId())
+                && !named.getLegId().equals(backup.getLegId())
+                && feeds.getFeed(backup).getIntent().containsBackups(named.getLegId());
+    }
+
+    /** Otherwise the reroute or revision that is to end the sharing of links could take the same links again. */
+    private boolean avoidsPrimary(Reservation member) {
+        return member.getRequest().getReroute()
+                || (member.hasIntent() && !Reservations.isPrimary(member) && !followsOtherBackup(feeds, member));
+    }
+
+    private static boolean protects(
+            Reservation member, @Nullable Reservation named, boolean avoidsPrimary, Reservation other) {
         if (isSameId(other.getRequestId(), member.getRequestId()) && other.equals(member)) {
             return false;
         }
-        // Otherwise the reroute that is to end the sharing of links could take the same links again.
-        if (member.getRequest().getReroute() && isBackupOf(member, other)) {
+        if (avoidsPrimary && isBackupOf(member, other)) {
             return true;
         }
         if (named != null

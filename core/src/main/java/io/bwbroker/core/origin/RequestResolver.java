@@ -1,5 +1,6 @@
 package io.bwbroker.core.origin;
 
+import com.google.common.collect.Lists;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
@@ -226,6 +227,7 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                         .getTopology()
                         .createExclusions(
                                 state.getDomainId(), revision.getPath().getLinksList()),
+                backup -> Diversity.followsOtherBackup(feeds, backup),
                 splitsGaps);
     }
 
@@ -268,6 +270,7 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         }
         Route fixedRoute = null;
         Route firstRoute = null;
+        Exclusions withFailedLinks = null;
         if (hasFixedPath(reservation)) {
             String field = request.hasPath() ? "path" : "extends";
             fixedRoute = topology.resolveRoute(
@@ -282,6 +285,7 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
             }
         } else if (request.hasReplaces() || reservation.getPathCount() > 0) {
             Reservation old = feeds.findReservation(reservation.getCustomer(), request.getReplaces());
+            withFailedLinks = old != null && mayKeepFailedLinks(old, reservation) ? exclusions : null;
             exclusions = exclusions.withLinks(old == null ? List.of() : listFailedLinks(old, reservation));
             firstRoute = findFirstRoute(
                     old == null || reservation.getPathCount() > 0 ? reservation.getPathList() : old.getPathList(),
@@ -293,9 +297,15 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
             return new RouteSearch(
                     state, environment, destinationDomain, fixedRoute, null, Exclusions.NONE, /* protectable= */ false);
         }
-        Exclusions diverse = addRoutes(addRoutes(exclusions, primaryRoutes), diversity.listBookedRoutes(reservation));
+        List<Route> bookedRoutes = diversity.listBookedRoutes(reservation);
+        // A backup to another site may cross the domain in which its primary ends.
+        String allowedDomain =
+                Reservations.isPrimary(reservation) && !reservation.getRequest().hasDiverseFrom()
+                        ? destinationDomain
+                        : "";
+        Exclusions diverse = addRoutes(addRoutes(exclusions, primaryRoutes, ""), bookedRoutes, allowedDomain);
         // A primary that must move leaves its backups their paths, and so their prices, if it can.
-        Exclusions preferred = addRoutes(diverse, diversity.listBackupRoutes(reservation));
+        Exclusions preferred = addRoutes(diverse, diversity.listBackupRoutes(reservation), allowedDomain);
         if (fixedRoute != null
                 || (firstRoute != null && exclusions.allowsRoute(firstRoute) && !preferred.allowsRoute(firstRoute))) {
             preferred = diverse;
@@ -309,11 +319,15 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                 preferred,
                 protectable || request.getProtectable());
         if (Feeds.isChange(reservation)) {
-            search.setFallbackExclusions(
-                    Stream.of(preferred, diverse, reservation.getMayShareLinks() ? exclusions : diverse)
-                            .distinct()
-                            .skip(1)
-                            .toList());
+            List<Exclusions> choices =
+                    Lists.newArrayList(preferred, diverse, reservation.getMayShareLinks() ? exclusions : diverse);
+            if (withFailedLinks != null) {
+                choices.add(addRoutes(addRoutes(withFailedLinks, primaryRoutes, ""), bookedRoutes, allowedDomain));
+                if (reservation.getMayShareLinks()) {
+                    choices.add(withFailedLinks);
+                }
+            }
+            search.setFallbackExclusions(choices.stream().distinct().skip(1).toList());
         }
         if (fixedRoute != null && reservation.getRequest().hasExtendedRequestId()) {
             search.setOutageExclusions(Stream.of(diverse, exclusions).distinct().toList());
@@ -329,10 +343,13 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         return feeds.getFeed(extension).listBooked().stream().anyMatch(Reservation::getMayShareLinks);
     }
 
-    private static Exclusions addRoutes(Exclusions exclusions, List<Route> routes) {
+    private static Exclusions addRoutes(Exclusions exclusions, List<Route> routes, String allowedDomain) {
         Exclusions result = exclusions;
         for (Route route : routes) {
-            result = result.withRoute(route);
+            result = result.withLinks(route.links());
+            for (String domain : route.getTransitDomains()) {
+                result = domain.equals(allowedDomain) ? result : result.withDomain(domain);
+            }
         }
         return result;
     }
@@ -355,6 +372,28 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                 .filter(outage -> Disruptions.overlaps(outage, planned.getStartS(), planned.getEndS()))
                 .map(Disruption::getLink)
                 .toList();
+    }
+
+    /**
+     * Returns whether {@code replacement} may stay on the failed links of {@code old}, for lack of another route: it adds no load during
+     * their outages, and changes more than the path.
+     */
+    private static boolean mayKeepFailedLinks(Reservation old, Reservation replacement) {
+        boolean keepsValues = Reservations.getLeg(old).equals(Reservations.getLeg(replacement))
+                && old.getEndS() == replacement.getEndS()
+                && replacement.getStartS() >= old.getStartS()
+                && replacement.getStartS() <= Math.max(old.getStartS(), replacement.getArrivalMs() / 1000);
+        List<Disruption> outages = old.getDisruptionsList().stream()
+                .filter(outage -> old.getPathList().contains(outage.getLink())
+                        && Disruptions.overlaps(outage, replacement.getStartS(), replacement.getEndS()))
+                .toList();
+        return !outages.isEmpty()
+                && !keepsValues
+                && !replacement.getRequest().getReroute()
+                && replacement.getMbps() <= old.getMbps()
+                && outages.stream()
+                        .allMatch(outage -> old.getStartS() <= Math.max(replacement.getStartS(), outage.getStartS())
+                                && old.getEndS() >= Math.min(replacement.getEndS(), outage.getEndS()));
     }
 
     /** Replaces each of {@code excludedLinks} that has a parallel link. The same domains need no search for a price. */
@@ -402,7 +441,10 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         if (last == null
                 || feed.feed().getReleased()
                 // A revision that releases a part has moved the leg's time to the others.
-                || (isReleasedWithoutReplacement(base) && !Reservations.isSettled(base) && !base.hasGroupRelease())) {
+                || (isReleasedWithoutReplacement(base)
+                        && !Reservations.isSettled(base)
+                        && !base.hasGroupRelease()
+                        && !isBoughtAgain(base, feed))) {
             throw createReleasedError("extends", base);
         }
         if (feed.getIntent().getEndS() <= reservation.getArrivalMs() / 1000) {
@@ -531,6 +573,15 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                 ? null
                 : feeds.findReservation(member.getCustomer(), first.getRequest().getDiverseFrom());
         return first != null && named != null && !Reservations.overlap(first, named);
+    }
+
+    /** Returns whether {@code released} has the ID of {@code feed}, and a revision has bought its leg again after its termination. */
+    private static boolean isBoughtAgain(Reservation released, FeedState feed) {
+        return released.getRequestId().equals(feed.feed().getFeedId())
+                && Reservations.isTerminated(released)
+                && feed.listBooked("").stream()
+                        .anyMatch(part ->
+                                part.getStartS() <= Math.max(feed.getIntent().getStartS(), part.getArrivalMs() / 1000));
     }
 
     private static boolean isReleasedWithoutReplacement(Reservation reservation) {

@@ -24,6 +24,7 @@ import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Overlap;
 import io.bwbroker.proto.PriceScope;
 import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.ReplacedAllocation;
 import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
 import java.util.List;
@@ -177,31 +178,41 @@ record Admitter(
         List<Outage> outages = state.getConfig().getMessage().getOutagesList().stream()
                 .filter(outage -> !outage.hasWithdrawnAtS() && Disruptions.isAffected(allocation, outage))
                 .toList();
-        return Stream.concat(
-                        Stream.ofNullable(replaced),
-                        local.context().getSiblings().getReplacedAllocationsList().stream()
-                                .flatMap(replacedAllocation -> Stream.ofNullable(
-                                                ReplacementProofs.findAttemptRecordReplacedBySibling(
-                                                        local, replacedAllocation, log::findAttemptRecord, signer))
-                                        .filter(attemptRecord -> isShareable(
-                                                attemptRecord.getHold().getAllocation(),
-                                                replacedAllocation.getSplit(),
-                                                allocation,
-                                                outages))))
-                .filter(attemptRecord -> !attemptRecord.getAllocationFreed())
-                .map(AttemptRecord::getHold)
+        List<Hold> ownHolds = new ArrayList<>();
+        List<Hold> siblingHolds = new ArrayList<>();
+        if (replaced != null && !replaced.getAllocationFreed()) {
+            ownHolds.add(replaced.getHold());
+        }
+        for (ReplacedAllocation named : local.context().getSiblings().getReplacedAllocationsList()) {
+            AttemptRecord attemptRecord =
+                    ReplacementProofs.findAttemptRecordReplacedBySibling(local, named, log::findAttemptRecord, signer);
+            if (attemptRecord != null && !attemptRecord.getAllocationFreed()) {
+                Hold hold = attemptRecord.getHold();
+                (named.getSplit() && isLaterPart(allocation, hold.getAllocation()) ? ownHolds : siblingHolds).add(hold);
+            }
+        }
+        for (Outage outage : outages) {
+            if (ownHolds.stream().noneMatch(own -> coversOutage(own.getAllocation(), allocation, outage))) {
+                siblingHolds.removeIf(sibling -> Disruptions.isAffected(sibling.getAllocation(), outage));
+            }
+        }
+        return Stream.concat(ownHolds.stream(), siblingHolds.stream())
                 .distinct()
                 .toList();
     }
 
-    /** {@code outages} are those that affect {@code allocation}. */
-    private static boolean isShareable(
-            Allocation replaced, boolean isSplit, Allocation allocation, List<Outage> outages) {
-        return (isSplit
-                        && replaced.getStartS() <= allocation.getStartS()
-                        && replaced.getEndS() == allocation.getEndS()
-                        && replaced.getMbps() == allocation.getMbps())
-                || outages.stream().noneMatch(outage -> Disruptions.isAffected(replaced, outage));
+    private static boolean isLaterPart(Allocation allocation, Allocation replaced) {
+        return replaced.getStartS() <= allocation.getStartS()
+                && replaced.getEndS() == allocation.getEndS()
+                && replaced.getMbps() == allocation.getMbps();
+    }
+
+    /** Returns whether {@code replaced} has all the load that {@code allocation} has on the link and during the time of {@code outage}. */
+    private static boolean coversOutage(Allocation replaced, Allocation allocation, Outage outage) {
+        return Disruptions.isAffected(replaced, outage)
+                && replaced.getMbps() >= allocation.getMbps()
+                && replaced.getStartS() <= Math.max(allocation.getStartS(), outage.getStartS())
+                && replaced.getEndS() >= Math.min(allocation.getEndS(), outage.getEndS());
     }
 
     private Verdict.Admissible addOverlaps(Verdict.Admissible verdict, List<Hold> replacedHolds) {

@@ -96,6 +96,66 @@ class BackupDiversityTest {
                         tuple(Reservation.Phase.CONFIRMED, firstLinkId), tuple(Reservation.Phase.CONFIRMED, "a"));
     }
 
+    @Test
+    void revisionKeepsABackupThatIsDiverseFromAnotherBackup() {
+        FeedScenario feeds = new FeedScenario(2, true);
+        feeds.reserve("feed", createRequest());
+        feeds.reserve("first", createRequest().setDiverseFrom("feed"));
+        feeds.reserve("second", createRequest().setDiverseFrom("first"));
+
+        assertThat(feeds.tryRevision(FeedRevision.newBuilder()).getReservationsList())
+                .isEmpty();
+        for (FeedRevision.Builder revision : List.of(
+                FeedRevision.newBuilder().setBackupMbps(500),
+                FeedRevision.newBuilder().setMbps(2_000))) {
+            assertThat(feeds.tryRevision(revision).getReservationsList())
+                    .extracting(Reservation::getPhase)
+                    .containsOnly(Reservation.Phase.CONFIRMED);
+        }
+    }
+
+    @Test
+    void revisionSeparatesThePrimaryFromABackupThatWasDiverseFromAReleasedOne() {
+        FeedScenario feeds = new FeedScenario(2, true);
+        feeds.reserve("feed", createRequest());
+        feeds.reserve("first", createRequest().setDiverseFrom("feed"));
+        feeds.awaitReply(feeds.scenario.release("first")).getValue();
+        feeds.reserve("second", createRequest().setDiverseFrom("first"));
+        assertThat(feeds.getHealth()).isEqualTo(Feed.Health.UNPROTECTED);
+
+        feeds.revise(ADD_BACKUP.toBuilder());
+
+        assertThat(feeds.getHealth()).isEqualTo(Feed.Health.OK);
+    }
+
+    @Test
+    void requestAvoidsThePathOfAReservationThatWasMovedToAnotherTime() {
+        FeedScenario feeds = new FeedScenario(2, true);
+        Reservation first = feeds.reserve("feed", createRequest());
+        feeds.reserve(
+                "moved", ReservationRequest.newBuilder().setReplaces("feed").setStartS(START_S + 86_400));
+
+        for (int index = 0; index < 8; index++) {
+            assertThat(feeds.reserve("other" + index, createRequest().setDiverseFrom("feed"))
+                            .getPathList())
+                    .doesNotContainAnyElementsOf(first.getPathList());
+        }
+    }
+
+    @Test
+    void primaryChangesWhileItsBackupCrossesTheDomainInWhichItEnds() {
+        FeedScenario feeds =
+                new FeedScenario(1, true, spec -> spec.addLink("parallel", "a", "d0", Scenario.CAPACITY_MBPS));
+        feeds.reserve("feed", createRequest().setDestination(FederationSpec.getDestination("a")));
+        feeds.reserve("backup", createRequest().setMbps(500).setDiverseFrom("feed"));
+
+        feeds.revise(FeedRevision.newBuilder().setMbps(2_000));
+        feeds.reserve(
+                "smaller", ReservationRequest.newBuilder().setReplaces("feed").setMbps(1_500));
+
+        assertThat(feeds.getHealth()).isEqualTo(Feed.Health.OK);
+    }
+
     /** The match crosses a, and its extra time "moved" crosses b. */
     private static FeedScenario reserveOnTwoRoutes(int routeCount) {
         FeedScenario feeds = new FeedScenario(routeCount, true);

@@ -121,6 +121,29 @@ class FeedIntentTest {
     }
 
     @Test
+    void extensionTakesTheFeedIdAfterATerminatedPrimaryWasBoughtAgain() {
+        feeds.reserve("feed", createRequest());
+        feeds.revise(FeedRevision.newBuilder().setBackup(true));
+        feeds.terminateReservation("z", "feed");
+        feeds.revise(FeedRevision.newBuilder());
+
+        assertThat(feeds.extend("extra", "feed").getStartS()).isEqualTo(START_S + 3_600);
+    }
+
+    @Test
+    void extraTimeOfARevisionHasTheLabelsThatAReplacementHasGivenTheFeed() {
+        feeds.reserve("feed", createRequest().putLabels("match", "old"));
+        feeds.extend("extra", "feed");
+        feeds.reserve(
+                "renamed", ReservationRequest.newBuilder().setReplaces("feed").putLabels("match", "new"));
+
+        feeds.revise(FeedRevision.newBuilder().setExtendS(600));
+
+        assertThat(feeds.listLive(false).getLast().getEffectiveRequest().getLabelsMap())
+                .containsEntry("match", "new");
+    }
+
+    @Test
     void shortBackupKeepsTheIntervalOfATerminatedPrimary() {
         reserveWithBackup();
         feeds.terminateReservation("z", "feed");

@@ -12,6 +12,7 @@ import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Outage;
+import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
@@ -137,6 +138,53 @@ class OutageReplacementTest {
 
         assertThat(feeds.listLive(false).getLast().getStartS()).isEqualTo(START_S + 6_000 + 5_400);
         assertImpairedBy(linkId);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 1800, true", "500, 3600, true", "1000, 3600, false", "1001, 1800, false"})
+    void onlyAChangeThatAddsNoLoadKeepsTheOnlyRouteDuringItsOutage(long mbps, long durationS, boolean isConfirmed) {
+        FeedScenario single = new FeedScenario(1, true);
+        single.reserve("feed", createRequest());
+        single.startOutage("a", START_S + 60, START_S + 120);
+        single.scenario.runForMs(500);
+
+        Reservation result = single.scenario
+                .reserve("changed", createReplacement().setMbps(mbps).setDurationS(durationS))
+                .getValue();
+
+        assertThat(result.getRefusal().getReason())
+                .isEqualTo(isConfirmed ? Refusal.Reason.REASON_UNSPECIFIED : Refusal.Reason.NO_ROUTE);
+        single.revise(FeedRevision.newBuilder().setDurationS(900));
+        assertThat(single.getHealth()).isEqualTo(Feed.Health.IMPAIRED);
+    }
+
+    @Test
+    void groupExchangesTheLoadOfAFullLinkOutsideTheTimeOfAnOutage() {
+        FeedScenario single = new FeedScenario(1, true);
+        long mbps = Scenario.CAPACITY_MBPS / 2;
+        Path path = Path.newBuilder().addLinks("a").addLinks("az").build();
+        single.reserve("feed", createRequest().setMbps(mbps).setPath(path));
+        single.reserve("long", createRequest().setMbps(mbps).setPath(path).setDurationS(7_200));
+        single.reserve("other", createRequest().setMbps(mbps).setStartS(START_S + 3_600));
+        single.startOutage("a", START_S + 60, START_S + 120);
+        single.scenario.runForMs(500);
+
+        GroupStatus result = single.awaitReply(single.scenario.client.reserveGroup(
+                        single.scenario.getLeader("d0"),
+                        "exchange",
+                        ImmutableMap.of(
+                                "stretched",
+                                createReplacement().setDurationS(7_200).build(),
+                                "clipped",
+                                createReplacement()
+                                        .setReplaces("long")
+                                        .setDurationS(3_600)
+                                        .build())))
+                .getValue();
+
+        assertThat(result.getReservationsList())
+                .extracting(Reservation::getPhase)
+                .containsOnly(Reservation.Phase.CONFIRMED);
     }
 
     private static ReservationRequest.Builder createReplacement() {

@@ -47,14 +47,23 @@ public final class FeedPlanner {
     /** What a backup must avoid because of the {@code path} of the revision. */
     private final Exclusions pathExclusions;
 
+    /** Selects the backups that are to be diverse from another backup, rather than from the primary. */
+    private final Predicate<Reservation> followsOtherBackup;
+
     private final boolean splitsGaps;
 
     public FeedPlanner(FeedState state, long nowS) {
-        this(state, nowS, Exclusions.NONE, false);
+        this(state, nowS, Exclusions.NONE, _ -> false, false);
     }
 
     /** With {@code splitsGaps}, no reservation that closes a gap spans a time at which it would have to avoid another route. */
-    public FeedPlanner(FeedState state, long nowS, Exclusions pathExclusions, boolean splitsGaps) {
+    public FeedPlanner(
+            FeedState state,
+            long nowS,
+            Exclusions pathExclusions,
+            Predicate<Reservation> followsOtherBackup,
+            boolean splitsGaps) {
+        this.followsOtherBackup = followsOtherBackup;
         this.pathExclusions = pathExclusions;
         this.splitsGaps = splitsGaps;
         this.state = state;
@@ -80,6 +89,7 @@ public final class FeedPlanner {
         }
         List<Reservation> members = new ArrayList<>();
         Set<String> usedIds = new HashSet<>();
+        RangeSet<Long> boughtPrimaryTime = TreeRangeSet.create();
         TreeSet<String> legIds = new TreeSet<>(intent.getBackupsMap().keySet());
         legIds.add("");
         List<Reservation> booked = ExtraTimes.clipSupersededTime(state.listBooked(), state.getIntent());
@@ -97,8 +107,11 @@ public final class FeedPlanner {
                 if (part.old != null) {
                     usedIds.add(part.old.getRequestId());
                 }
-                if (!isUnchanged(part, intent, revision)) {
+                if (!isUnchanged(part, intent, revision) && !keepsOtherDiversity(part, intent, boughtPrimaryTime)) {
                     members.add(createMember(part, intent, legId, revision));
+                    if (legId.isEmpty()) {
+                        boughtPrimaryTime.add(Range.closedOpen(part.startS, part.endS));
+                    }
                 }
             }
         }
@@ -372,14 +385,28 @@ public final class FeedPlanner {
         Reservation old = part.old;
         List<String> path = revision.getPath().getLinksList();
         return old != null
-                && part.startS == Math.max(nowS, old.getStartS())
-                && part.endS == old.getEndS()
-                && Reservations.getLeg(old).equals(FeedState.getLeg(intent, old.getLegId()))
+                && hasSameValues(old, part, intent)
                 && (Reservations.isPrimary(old)
                         ? path.isEmpty() || path.equals(old.getPathList())
                         : degraded.get()
                                 || (!sharingBackupIds.get().contains(old.getRequestId())
                                         && pathExclusions.allowsRoute(Reservations.getRoute(old))));
+    }
+
+    /** A new part of the primary avoids every backup that stays, so only one beside an unchanged primary may share its links. */
+    private boolean keepsOtherDiversity(Part part, FeedIntent intent, RangeSet<Long> boughtPrimaryTime) {
+        Reservation old = part.old;
+        return old != null
+                && !Reservations.isPrimary(old)
+                && hasSameValues(old, part, intent)
+                && !boughtPrimaryTime.intersects(Range.closedOpen(part.startS, part.endS))
+                && followsOtherBackup.test(old);
+    }
+
+    private boolean hasSameValues(Reservation old, Part part, FeedIntent intent) {
+        return part.startS == Math.max(nowS, old.getStartS())
+                && part.endS == old.getEndS()
+                && Reservations.getLeg(old).equals(FeedState.getLeg(intent, old.getLegId()));
     }
 
     private Reservation createMember(Part part, FeedIntent intent, String legId, FeedRevision revision) {
@@ -439,6 +466,10 @@ public final class FeedPlanner {
                     Requests.inheritConstraints(request.build(), Requests.getEffective(template), keepsPath)
                             .toBuilder();
             reservation.addAllPath(template.getPathList());
+            if (part.old == null && legId.isEmpty()) {
+                // The customer's replacement of an earlier part may have changed them.
+                request.clearLabels().putAllLabels(FeedLabels.getLabels(feed));
+            }
         }
         if (!legId.isEmpty() && !request.hasDiverseFrom()) {
             request.setDiverseFrom(feed.getFeedId());
