@@ -1,6 +1,6 @@
 # feed-45: beside a dead carrier, a refused reroute was stored every 2 s
 
-**Found by** the first run of `acceptance.test_mixed_faults`. One impaired reservation had 27 refused reroutes in 53 s, each with holds and a `refused` event.
+**Found by** the first run of `acceptance.test_mixed_faults`, and independently by a model tester of the core. One impaired reservation had 27 refused reroutes in 53 s, each with holds and a `refused` event.
 
 **Cause.** The origin stores a second refusal once a quote gives a lasting reason. `CLEAR` has the scopes of the prices, so the quote proved that the route through the dead
 carrier was too expensive as well, and ended with `price`. The transaction that was to store that refusal held the first route instead. `HELD` has no scopes, so it went on to the

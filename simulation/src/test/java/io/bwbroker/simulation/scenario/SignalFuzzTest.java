@@ -33,7 +33,7 @@ import net.jqwik.api.constraints.Size;
  * validation. No broker may throw, overbook or diverge from its replicas, and honest requests must still succeed.
  */
 class SignalFuzzTest {
-    private static final List<Long> NUMBERS = List.of(
+    static final List<Long> NUMBERS = List.of(
             Long.MIN_VALUE,
             -1L,
             0L,
@@ -151,7 +151,7 @@ class SignalFuzzTest {
     }
 
     /** Takes the way of a node, so that what reaches the log and the followers' replay came from a frame. */
-    private static Signal decodeFrame(Signal signal) {
+    static Signal decodeFrame(Signal signal) {
         try {
             return new SignalCodec()
                     .decodeSignals(
@@ -229,7 +229,7 @@ class SignalFuzzTest {
         }
     }
 
-    private static <T> T pickElement(Random random, List<T> elements) {
+    static <T> T pickElement(Random random, List<T> elements) {
         return elements.get(random.nextInt(elements.size()));
     }
 }
