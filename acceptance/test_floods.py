@@ -2,7 +2,6 @@
 
 import resource
 import socket
-import os
 import struct
 from contextlib import ExitStack
 from functools import partial
@@ -49,14 +48,7 @@ class FloodTest(ClusterTestCase):
     def test_open_streams(self):
         for token in ("", self.token):
             with self.subTest(has_token=bool(token)):
-                try:
-                    self.flood_leader(partial(generate_open_streams, token, encode_frame(0xFF, 0, 0)), 128)
-                except AssertionError as error:
-                    # The known issue guard-12 shows only in some runs.
-                    is_image = os.environ.get("BWBROKER_NODE_RUNTIME") == "image"
-                    if not (token and is_image and str(error).startswith("election_counts=")):
-                        raise
-                    print(f"expected failure: guard-12 {error}")
+                self.flood_leader(partial(generate_open_streams, token, encode_frame(0xFF, 0, 0)), 128)
 
     def test_settings_with_open_streams(self):
         # Each change of the initial window size applies to every open stream.

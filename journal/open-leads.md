@@ -17,7 +17,6 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 | Checks | `ChangeFaultTest` once had a reservation `releasing` after its replacement's 201, at a load average of 100. |
 | Checks | A model reviewer judged these looser than before. `audit` skips the links of every past route, and accepts records of a customer without a token. |
 | Commands | `10:30pm-03:00` is read as a time with an offset, as in `adc90eb`, although it can be a range. |
-| Guards | Parallel reads of several large feeds took a leader's heap to 495 of 512 MiB. The queue of `ApiCall.respondJson` has no bound. |
 | Commands | `extend` buys a released primary or backup again. A row with 14 labels gets 400 after a label was added elsewhere. A row that moves between two files may be confirmed by one sync and released by the other. |
 | Feeds | The kept `path` of a terminated primary is not deposited, nor shown. |
 | Upgrades | The restore of a backup from before an upgrade under load had four conflicts on one site, probably from releases within the domain that precede the first deposit. |

@@ -79,7 +79,7 @@ public final class CustomerHandler {
             startSetup(customer, requestId, request, call);
         } else {
             RequestSyntax.checkRepetition(existing, request);
-            coordinator.getFeeds().prefetch(customer, List.of(requestId), () -> awaitOutcome(key, call));
+            coordinator.getFeeds().prefetch(customer, List.of(requestId), call, () -> awaitOutcome(key, call));
         }
     }
 
@@ -93,6 +93,7 @@ public final class CustomerHandler {
                         .prefetch(
                                 customer,
                                 List.of(requestId),
+                                call,
                                 () -> call.completeAfterBarrier(new Reply.Success<>(
                                         coordinator.getFeeds().addLists(reservation)))));
     }
@@ -460,6 +461,7 @@ public final class CustomerHandler {
                 .prefetch(
                         reservation.getCustomer(),
                         List.of(reservation.getRequestId()),
+                        call,
                         () -> load(
                                 StoreKeys.Table.ATTEMPT_RECORD.createKey(
                                         getPresentVersion(Reservations.createKey(reservation))
@@ -512,7 +514,7 @@ public final class CustomerHandler {
         if (referencedId == null) {
             handler.run();
         } else {
-            coordinator.getFeeds().prefetch(customer, List.of(referencedId), () -> call.runHandler(handler));
+            coordinator.getFeeds().prefetch(customer, List.of(referencedId), call, () -> call.runHandler(handler));
         }
     }
 

@@ -161,6 +161,7 @@ public record FeedHandler(Coordinator coordinator, CustomerHandler customers, Gr
         feeds.prefetch(
                 customer,
                 List.of(feedId),
+                call,
                 () -> call.runHandler(() -> {
                     Reservation member = feeds.findReservation(customer, feedId);
                     Operation uncertain = member == null ? null : coordinator.findUncertainOperation(member);

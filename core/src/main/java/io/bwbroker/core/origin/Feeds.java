@@ -21,6 +21,7 @@ import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.OutageList;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
@@ -47,6 +48,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -57,12 +59,16 @@ import org.jspecify.annotations.Nullable;
 final class Feeds {
     private static final int MAX_PREFETCH_COUNT_PER_TURN = 2048;
 
+    /** A call that loads more reservations waits in the {@link LargeLoadQueue}. */
+    private static final int MAX_SMALL_LOAD_COUNT = 128;
+
     private final DomainState state;
     private final LeaderLog log;
     private final StoreReader reader;
     private final ClockGuard clockGuard;
     private final BrokerEnvironment environment;
     private final FeedMigration migration;
+    private final LargeLoadQueue largeLoads;
     private Runnable watchListener = () -> {};
 
     /** The feed that was loaded last, and the {@link LeaderLog#getRecordCount} for which it is valid. */
@@ -76,6 +82,7 @@ final class Feeds {
         this.reader = reader;
         this.clockGuard = clockGuard;
         this.environment = environment;
+        this.largeLoads = new LargeLoadQueue(reader);
         this.migration = new FeedMigration(this, reader, state.getDomainId());
         if (!isIndexed()) {
             migration.lockFeeds(state.getOpenReservations());
@@ -213,6 +220,23 @@ final class Feeds {
 
     /** Runs {@code task} once the reservations with {@code requestIds}, and their feeds, can be read without blocking. */
     void prefetch(String customer, Collection<String> requestIds, Runnable task) {
+        prefetchFeeds(customer, requestIds, memberIds -> prefetchReservations(customer, memberIds.stream(), task));
+    }
+
+    /** As {@link #prefetch(String, Collection, Runnable)}, but can shed {@code call}, which must have had no effect. */
+    void prefetch(String customer, Collection<String> requestIds, PendingCall<?> call, Runnable task) {
+        prefetchFeeds(customer, requestIds, memberIds -> {
+            Consumer<Runnable> load = onLoaded -> prefetchReservations(customer, memberIds.stream(), onLoaded);
+            if (memberIds.size() > MAX_SMALL_LOAD_COUNT) {
+                largeLoads.submitLoad(customer, call, load, task);
+            } else {
+                load.accept(task);
+            }
+        });
+    }
+
+    /** Passes on the request IDs that the rows of the feeds list. */
+    private void prefetchFeeds(String customer, Collection<String> requestIds, Consumer<List<String>> handler) {
         prefetchReservations(customer, requestIds.stream(), () -> {
             List<ByteString> feedKeys = listReservations(customer, requestIds).stream()
                     .map(member -> StoreKeys.createFeedKey(customer, Reservations.getFeedId(member)))
@@ -220,12 +244,10 @@ final class Feeds {
                     .toList();
             prefetchKeys(
                     feedKeys.iterator(),
-                    () -> prefetchReservations(
-                            customer,
-                            feedKeys.stream()
-                                    .flatMap(key -> Stream.ofNullable(log.find(key, Feed.parser())))
-                                    .flatMap(feed -> feed.getRequestIdsList().stream()),
-                            task));
+                    () -> handler.accept(feedKeys.stream()
+                            .flatMap(key -> Stream.ofNullable(log.find(key, Feed.parser())))
+                            .flatMap(feed -> feed.getRequestIdsList().stream())
+                            .toList()));
         });
     }
 

@@ -111,6 +111,7 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
                     .prefetch(
                             customer,
                             group.getRequestIdsList(),
+                            call,
                             () -> call.runHandler(() -> {
                                 if (listMembers(group).size() < group.getRequestIdsCount()) {
                                     throw new InvalidInputException(
@@ -131,6 +132,7 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
                 .prefetch(
                         submission.group.getCustomer(),
                         requestIds,
+                        call,
                         () -> customers.load(createKey(submission.group), call, () -> startOrJoin(submission, call)));
     }
 

@@ -1,6 +1,7 @@
 package io.bwbroker.node.http;
 
 import com.google.errorprone.annotations.Immutable;
+import com.google.protobuf.MessageLite;
 import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
@@ -120,15 +121,26 @@ public final class ApiCall {
         exchange.encodeAndRespond(() -> Response.createJson(status, fields));
     }
 
-    /** As {@link #respondJson(int, ImmutableContent)}, but a worker encodes a document of many rows, which can have tens of megabytes. */
-    public void respondJson(int status, int rowCount, ImmutableContent fields) {
+    /**
+     * As {@link #respondJson(int, ImmutableContent)}, but a worker encodes a document of many rows, which can have tens of
+     * megabytes. Until then {@code source} counts toward the caller's share of the workers' queue.
+     */
+    public void respondJson(int status, int rowCount, MessageLite source, ImmutableContent fields) {
         if (rowCount <= MAX_INLINE_ROW_COUNT) {
             respondJson(status, fields);
-        } else {
-            await(
-                    CompletableFuture.supplyAsync(() -> Response.createJson(status, fields), threads.worker()),
-                    this::respond);
+            return;
         }
+        CallBudget budget = dispatcher.getEncodingBudget();
+        if (!budget.hasCapacity(getCaller(), true)) {
+            respond(Response.createShedProblem(exchange.getMethod(), "too many large answers are being encoded"));
+            return;
+        }
+        CallBudget.Share encoding = CallBudget.computeShare(getCaller(), source.getSerializedSize());
+        budget.addShare(encoding);
+        await(
+                CompletableFuture.supplyAsync(() -> Response.createJson(status, fields), threads.worker())
+                        .whenCompleteAsync((_, _) -> budget.removeShare(encoding), threads.stateLoop()),
+                this::respond);
     }
 
     /** Begins a streamed response, which the caller continues on the exchange. */

@@ -7,7 +7,7 @@ import io.bwbroker.proto.Credential;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares the limit of unanswered calls between callers. A caller may hold a multiple of the weight that is still free,
+ * Shares a limit on calls, such as that of unanswered ones, between callers. A caller may hold a multiple of the weight that is still free,
  * so the next caller is always admitted.
  */
 final class CallBudget {
@@ -26,9 +26,11 @@ final class CallBudget {
     }
 
     static Share computeShare(Exchange exchange, @Nullable Credential credential) {
-        return new Share(
-                credential == null ? UNKNOWN_CALLER : credential.getCustomer(),
-                1 + exchange.getRequestBytes() / BYTES_PER_WEIGHT);
+        return computeShare(credential == null ? UNKNOWN_CALLER : credential.getCustomer(), exchange.getRequestBytes());
+    }
+
+    static Share computeShare(String caller, int byteCount) {
+        return new Share(caller, 1 + byteCount / BYTES_PER_WEIGHT);
     }
 
     boolean hasCapacity(String caller, boolean lowPriority) {

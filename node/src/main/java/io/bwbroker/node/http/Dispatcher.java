@@ -34,6 +34,9 @@ public final class Dispatcher implements ConnectionSet.Handler {
     /** Covers the failures that no change of this node's status follows, such as a refused connection. */
     private static final long RETRY_INTERVAL_MS = 40;
 
+    /** Of the stored form of the large answers that wait for a worker. */
+    private static final int MAX_ENCODING_KIB = 32 << 10;
+
     /** Encoded on first use, and then shared, so that a shed request costs no JSON. */
     private static final class Problems {
         static final Response OVERLOADED = Response.createProblem(429, "the node has too many unanswered calls");
@@ -49,6 +52,7 @@ public final class Dispatcher implements ConnectionSet.Handler {
     private final LeaderLocator leaderLocator;
     private final Forwarder forwarder;
     private final CallBudget budget;
+    private final CallBudget encodingBudget = new CallBudget(MAX_ENCODING_KIB);
     private final Authenticator authenticator = new Authenticator();
     private volatile PublishedView publishedView = new PublishedView(DomainConfig.getDefaultInstance(), null);
     private List<HeldCall> heldCalls = new ArrayList<>();
@@ -160,6 +164,10 @@ public final class Dispatcher implements ConnectionSet.Handler {
 
     <T> void readView(Function<DomainView, T> query, Consumer<Reply<T>> callback) {
         broker.read(query, callback);
+    }
+
+    CallBudget getEncodingBudget() {
+        return encodingBudget;
     }
 
     void releaseCall(CallBudget.Share share) {

@@ -101,6 +101,7 @@ record FeedRoutes(String domain, BrokerService broker) {
         call.respondJson(
                 status,
                 feed.getReservationsCount(),
+                feed,
                 json -> FeedDocuments.writeFeed(json, domain, new FeedState(feed), nowS));
     }
 
@@ -113,6 +114,7 @@ record FeedRoutes(String domain, BrokerService broker) {
         call.respondJson(
                 status,
                 ReservationRoutes.countRows(revision),
+                revision,
                 json -> FeedDocuments.writeRevision(json, domain, revision, nowS));
     }
 

@@ -102,7 +102,8 @@ public final class ReservationRoutes {
             return;
         }
         long nowS = broker.getLocalView().getTimeMs() / 1_000;
-        call.respondJson(status, countRows(group), json -> ReservationDocuments.writeGroup(json, domain, group, nowS));
+        call.respondJson(
+                status, countRows(group), group, json -> ReservationDocuments.writeGroup(json, domain, group, nowS));
     }
 
     static int getStatus(String outcome) {

@@ -3,6 +3,7 @@ package io.bwbroker.node.routes;
 import static io.bwbroker.node.routes.TestDomain.BODY;
 import static io.bwbroker.node.routes.TestDomain.CUSTOMER_TOKEN;
 import static io.bwbroker.node.routes.TestDomain.OPERATOR_TOKEN;
+import static io.bwbroker.node.routes.TestDomain.OTHER_CUSTOMER_TOKEN;
 import static io.bwbroker.node.routes.TestDomain.waitUntil;
 import static java.net.http.HttpClient.Version.HTTP_2;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -159,6 +160,40 @@ class Http2Test extends ThreadingFixture {
             small.writeData(streamId, BODY, true);
             assertThat(small.readStatus(streamId)).isEqualTo(201);
         }
+    }
+
+    @Test
+    void openStreamsCloseConnectionsOfTheTokenThatHasMost() throws Exception {
+        startDomain(1);
+        List<Http2Socket> floodSockets = new ArrayList<>();
+        try (Http2Socket largest = new Http2Socket(domain, 0)) {
+            openStreams(largest, OTHER_CUSTOMER_TOKEN, 10_000);
+            assertThatThrownBy(() -> {
+                        for (int index = 0; index < 3; index++) {
+                            floodSockets.add(new Http2Socket(domain, 0));
+                            openStreams(floodSockets.getLast(), CUSTOMER_TOKEN, 8_000);
+                        }
+                        for (Http2Socket socket : floodSockets) {
+                            openStreams(socket, CUSTOMER_TOKEN, 0);
+                        }
+                    })
+                    .isInstanceOf(IOException.class)
+                    .isNotInstanceOf(SocketTimeoutException.class);
+            openStreams(largest, OTHER_CUSTOMER_TOKEN, 0);
+        } finally {
+            for (Http2Socket socket : floodSockets) {
+                socket.close();
+            }
+        }
+    }
+
+    /** Returns once the node has read the streams. */
+    private static void openStreams(Http2Socket socket, String token, int streamCount) throws Exception {
+        for (int index = 0; index < streamCount; index++) {
+            socket.writeHeaders("PUT", "/v1/reservations/r", token);
+        }
+        assertThat(socket.readStatus(socket.writeRequest("GET", "/v1/reservations/r", token, "")))
+                .isEqualTo(404);
     }
 
     @Test

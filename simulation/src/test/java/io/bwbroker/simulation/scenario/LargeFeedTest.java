@@ -11,6 +11,7 @@ import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Extension;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.FeedStatus;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Reservation;
@@ -47,6 +48,28 @@ class LargeFeedTest {
 
         assertThat(listUnreleasedIds()).containsExactly("other");
         assertThat(group.getCostMicros()).isEqualTo(feeds.sumLedgersMicros() - netMicros);
+    }
+
+    @Test
+    void simultaneousReadsOfALargeFeedTakeTurnsOrAreShed() {
+        feeds.reserve("feed", createRequest());
+        addBackups(255).getValue();
+
+        List<ClientCall<FeedStatus>> reads = IntStream.range(0, 100)
+                .mapToObj(_ -> scenario.client.<FeedStatus>callBroker(
+                        scenario.getLeader("d0"),
+                        "read",
+                        (broker, callback) -> broker.getFeed(CUSTOMER, "feed", callback)))
+                .toList();
+        reads.forEach(feeds::awaitReply);
+
+        assertThat(reads.subList(0, 65))
+                .allMatch(read -> read.getValue().getReservationsCount() == 256)
+                .extracting(ClientCall::getReplyTimeUs)
+                .doesNotHaveDuplicates();
+        assertThat(reads.subList(65, 100))
+                .allMatch(read ->
+                        read.getReply() instanceof Reply.Failure<?> failure && failure.kind() == Reply.Kind.OVERLOADED);
     }
 
     @Test

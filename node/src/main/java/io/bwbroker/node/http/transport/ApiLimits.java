@@ -38,6 +38,12 @@ public record ApiLimits(
     public static final int MAX_ACCEPT_BYTES = 2 << 10;
     public static final int MAX_STREAM_COUNT = 16_384;
 
+    /**
+     * Of open requests, over all authenticated connections or all others. A collection of the heap pauses the node in
+     * proportion to their objects, however few bytes they buffer.
+     */
+    public static final int MAX_EXCHANGE_COUNT = 2 * MAX_STREAM_COUNT;
+
     public static final ApiLimits DEFAULT = new ApiLimits(
             10_000,
             30_000,

@@ -127,9 +127,7 @@ public abstract class ClientExchange implements Exchange {
         if (responseChargeReleaser != null) {
             return response;
         }
-        // A 429 says that the call had no effect.
-        return Response.createProblem(
-                method.equals("GET") ? 429 : 503, "the clients of this token have not read their earlier answers");
+        return Response.createShedProblem(method, "the clients of this token have not read their earlier answers");
     }
 
     @Override
@@ -176,6 +174,7 @@ public abstract class ClientExchange implements Exchange {
     /** Accounts for the request head. {@code contentLength} is -1 if the client did not declare it. */
     void open(long contentLength) {
         addBufferedBytes(getRetainedBytes());
+        connection.addExchangeCount(1);
         connection.recordAuthorization(getAuthorization());
         connection.getConnectionSet().getHandler().inspectHead(this);
         checkBodyLength(contentLength);
@@ -265,6 +264,7 @@ public abstract class ClientExchange implements Exchange {
             return;
         }
         addBufferedBytes(-bufferedBytes);
+        connection.addExchangeCount(-1);
         closed = true;
         if (responseChargeReleaser != null) {
             responseChargeReleaser.run();

@@ -61,6 +61,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     private boolean turnQueued;
     private boolean moveRequested;
     private long bufferedBytes;
+    private int exchangeCount;
     private long unsentBytes;
     private long timeOffsetMs;
     private long lastActiveMs;
@@ -133,6 +134,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         return bufferedBytes;
     }
 
+    int getExchangeCount() {
+        return exchangeCount;
+    }
+
     /** Returns the time of {@link ConnectionSet#getElapsedMs}, made continuous across a move. */
     long getElapsedMs() {
         return connectionSet.getElapsedMs() + timeOffsetMs;
@@ -182,6 +187,13 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         lastActiveMs = getElapsedMs();
         if (member) {
             connectionSet.addBufferedBytes(byteCount);
+        }
+    }
+
+    void addExchangeCount(int count) {
+        exchangeCount += count;
+        if (member) {
+            connectionSet.addExchangeCount(count);
         }
     }
 

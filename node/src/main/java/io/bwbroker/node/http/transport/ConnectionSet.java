@@ -9,10 +9,13 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The connections that one event loop serves, and the limits that hold across them. Used on that loop. */
@@ -58,6 +61,7 @@ public final class ConnectionSet {
     private boolean evictionScheduled;
     private volatile long timeMs;
     private long bufferedBytes;
+    private int exchangeCount;
 
     public ConnectionSet(EventLoop eventLoop, ApiLimits limits, long maxBufferedBytes, Handler handler) {
         this.eventLoop = eventLoop;
@@ -75,12 +79,14 @@ public final class ConnectionSet {
     void add(Connection connection) {
         connections.add(connection);
         addBufferedBytes(connection.getBufferedBytes());
+        addExchangeCount(connection.getExchangeCount());
         scheduleTick();
     }
 
     void remove(Connection connection) {
         connections.remove(connection);
         addBufferedBytes(-connection.getBufferedBytes());
+        addExchangeCount(-connection.getExchangeCount());
         removalListener.accept(connection.getChannel());
     }
 
@@ -123,7 +129,16 @@ public final class ConnectionSet {
 
     void addBufferedBytes(long byteCount) {
         bufferedBytes += byteCount;
-        if (bufferedBytes > maxBufferedBytes && !evictionScheduled) {
+        scheduleEviction();
+    }
+
+    void addExchangeCount(int count) {
+        exchangeCount += count;
+        scheduleEviction();
+    }
+
+    private void scheduleEviction() {
+        if ((bufferedBytes > maxBufferedBytes || exchangeCount > ApiLimits.MAX_EXCHANGE_COUNT) && !evictionScheduled) {
             evictionScheduled = true;
             eventLoop.execute(this::evictLargestConnections);
         }
@@ -150,10 +165,23 @@ public final class ConnectionSet {
 
     private void evictLargestConnections() {
         while (bufferedBytes > maxBufferedBytes) {
-            Collections.max(connections, Comparator.comparingLong(Connection::getBufferedBytes))
-                    .abort();
+            findLargestConnection(Connection::getBufferedBytes).abort();
+        }
+        while (exchangeCount > ApiLimits.MAX_EXCHANGE_COUNT) {
+            findLargestConnection(Connection::getExchangeCount).abort();
         }
         evictionScheduled = false;
+    }
+
+    /** Compares the callers first, so that one with many small connections does not get another's large one closed. */
+    private Connection findLargestConnection(ToLongFunction<Connection> size) {
+        Map<Object, Long> sizesByCaller = connections.stream()
+                .collect(Collectors.groupingBy(Connection::getCaller, Collectors.summingLong(size)));
+        return Collections.max(
+                connections,
+                Comparator.comparingLong(
+                                (Connection connection) -> sizesByCaller.getOrDefault(connection.getCaller(), 0L))
+                        .thenComparingLong(size));
     }
 
     private void scheduleTick() {

@@ -31,6 +31,11 @@ public record Response(
         return createJson(status, Json.encodeObject(fields));
     }
 
+    /** Replaces the answer to a call that has run. A 429 says that the call had no effect. */
+    public static Response createShedProblem(String method, String detail) {
+        return createProblem(method.equals("GET") ? 429 : 503, detail);
+    }
+
     public static Response createProblem(int status, String detail) {
         return createProblem(status, "", detail);
     }

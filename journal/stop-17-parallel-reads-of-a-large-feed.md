@@ -1,0 +1,13 @@
+# stop-17: simultaneous reads of a large feed stopped its origin
+
+**Found by** a model tester of the core as a lead: parallel reads took a leader's heap to 495 of 512 MiB. 300 reads on connections of their own passed. After 3,000 on one HTTP/2 connection,
+the domain answered nothing for over 90 s. That run's logs were not kept, so an exit for lack of heap is inferred.
+
+**Cause.** Each call decodes its own copy of the feed, and nothing bounded the answers that waited for a worker to encode them. By reading, calls that wait for the same rows from the disk also all continue in one turn.
+
+**Fix.** `LargeLoadQueue` lets one call per log entry load feeds of over 128 reservations, with the customers in turn, and sheds a customer's calls beyond 64.
+The answers that wait for a worker share 32 MiB by the rule of `CallBudget`.
+
+**Cost.** Calls about large feeds run at one per replication round. A client with more than 64 of them at once must repeat some.
+
+**Test.** `LargeListingTest.test_parallel_reads_harm_no_other_customer`, which failed first. The other customer's slowest setup now took 0.28 s. `LargeFeedTest.simultaneousReadsOfALargeFeedTakeTurnsOrAreShed`.
