@@ -19,3 +19,5 @@ cause from another: it waited only for ready nodes, and a node is ready while it
 
 **Change.** `charge-drift` requires that every domain serves after the restart, and every scenario requires it before its audit. A scenario that fails prints
 the recovery report of each domain that does not serve. No limit, timing or workload changed.
+
+`Http1Test.replacesIdleConnectionAtLimit` once got a reset instead of the end of its stream, under load. The node had probably closed the idle connection before it read the last message of the handshake. That connection now makes one call first.

@@ -122,7 +122,7 @@ class Http1Test extends ThreadingFixture {
         maxConnectionCount = 1;
         startDomain(1);
         domain.logStalled = true;
-        try (SSLSocket idle = domain.openSocket(0, "http/1.1");
+        try (SSLSocket idle = openIdleSocket();
                 SSLSocket busy = domain.openSocket(0, "http/1.1")) {
             assertThat(readStatuses(idle)).isEmpty();
             writeText(busy, formatHead(PUT, BODY_LENGTH, CLOSE) + BODY);
@@ -131,6 +131,15 @@ class Http1Test extends ThreadingFixture {
             domain.logStalled = false;
             assertThat(readStatuses(busy)).containsExactly(201);
         }
+    }
+
+    /** Returns once the node has read the end of the handshake, which it would otherwise answer with a reset when it closes. */
+    private SSLSocket openIdleSocket() throws IOException {
+        SSLSocket socket = domain.openSocket(0, "http/1.1");
+        writeText(socket, "GET /v1/status HTTP/1.1\r\nHost: node\r\n\r\n");
+        assertThat(new String(socket.getInputStream().readNBytes(12), StandardCharsets.UTF_8))
+                .isEqualTo("HTTP/1.1 200");
+        return socket;
     }
 
     private List<Integer> exchangeText(int nodeIndex, String requests) throws IOException {
