@@ -3,6 +3,7 @@
     OLD_LAUNCHER=CHECKOUT/bwbroker scripts/check-acceptance acceptance.rolling_upgrade
 """
 
+import math
 import os
 from signal import SIGKILL, SIGTERM, Signals
 from typing import ClassVar
@@ -14,8 +15,10 @@ from acceptance.cluster import Node, run_command, signal_nodes
 from acceptance.disruption_promises import find_disruption_violations
 from acceptance.disruption_workload import DisruptionWorkload, IsolatedDisruptionWorkload
 from acceptance.feed_workload import EXPENSIVE_ROUTE
+from acceptance.promises import compute_credit_micros, find_answer_times
+from acceptance.record import Record
 from acceptance.times import wait_until
-from acceptance.topologies import create_topology
+from acceptance.topology import Json
 
 
 class RollingUpgradeTest(FaultTestCase):
@@ -78,20 +81,31 @@ class RollingUpgradeTest(FaultTestCase):
         self.assert_consistent_records()
 
 
+def compute_raced_credit_micros(record: Record, reservation: Json, domain_id: str) -> int:
+    """Also accepts the credit of a disruption, if an operator sent one before a client saw the release."""
+    credit_micros = compute_credit_micros(record, reservation, domain_id)
+    disrupted = reservation | {"disruptions": [{"start": reservation["start"]}]}
+    disrupted_micros = compute_credit_micros(record, disrupted, domain_id)
+    if credit_micros == disrupted_micros or reservation["credit_micros_by_domain"][domain_id] != disrupted_micros:
+        return credit_micros
+    reservation_id = reservation["reservation_id"]
+    sent_times_s = [outage.sent_s for outage in record.outages if outage.affects(reservation)]
+    sent_times_s.append(record.termination_sent_s.get(reservation_id, math.inf))
+    is_raced = min(sent_times_s) < find_answer_times(record, "state", "released")[reservation_id]
+    return disrupted_micros if is_raced or "disruptions" in reservation else credit_micros
+
+
 class RacingDisruptionUpgradeTest(RollingUpgradeTest):
     """Outages and terminations race with the clients' changes.
 
     Beside an earlier release, the order in each domain decides whether it credits its setup fee, and no listing shows
-    that order. Without setup fees, both orders have the same credit.
+    that order. So a raced reservation may have the credit of either order.
     """
 
-    topology = create_topology(
-        [
-            domain | {"pricing": domain["pricing"] | {"setup_fee_micros": 0}}
-            for domain in RollingUpgradeTest.topology.domains
-        ],
-        RollingUpgradeTest.topology.links,
-    )
     workload_class = DisruptionWorkload
     # An origin on afa51d9 does not reroute after the withdrawal of an access link's outage, until it is upgraded.
     needs_upgraded_origins = True
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.enterContext(mock.patch("acceptance.promises.compute_credit_micros", compute_raced_credit_micros))

@@ -18,8 +18,6 @@ REPOSITORY = LAUNCHER.parent
 EXAMPLES = REPOSITORY / "examples" / "generated-clients"
 PYTHON_PACKAGES = ("pydantic>=2.11", "urllib3>=2.1", "python-dateutil", "typing-extensions")
 PYTHON_CHECK = "import dateutil, pydantic, urllib3; assert pydantic.VERSION >= '2' and urllib3.__version__ >= '2'"
-# The clients are generated without these fields of reservations and charges, as if a later release had added them.
-LATER_FIELDS = ("created_at", "billing_time")
 
 
 def remove_fields(document, names):
@@ -57,6 +55,7 @@ class GeneratedClientTest(ClusterTestCase):
         [create_site("stadium", "a"), create_site("studio", "b")],
     )
     default_sites = ("stadium", "studio")
+    removed_fields: tuple[str, ...] = ()
 
     @classmethod
     def setUpClass(cls):
@@ -68,7 +67,7 @@ class GeneratedClientTest(ClusterTestCase):
         cls.generator_jar = directory / f"openapi-generator-cli-{GENERATOR_VERSION}.jar"
         cls.document_file = directory / "openapi.yaml"
         document = cls.cluster.domains["a"].send_once("GET", "/v1/openapi.yaml", None).text
-        cls.document_file.write_text(remove_fields(document, LATER_FIELDS))
+        cls.document_file.write_text(remove_fields(document, cls.removed_fields))
 
     def generate_client(self, language):
         directory = self.cluster.work_directory / language
@@ -114,3 +113,9 @@ class GeneratedClientTest(ClusterTestCase):
         directory = self.generate_client("python")
         python = prepare_python(directory / "environment")
         self.assert_example_books_and_lists("python", python, EXAMPLES / "book_and_list.py", PYTHONPATH=str(directory))
+
+
+class EarlierDocumentClientTest(GeneratedClientTest):
+    """The clients are generated without a field of reservations and of charges, as if a later release had added it."""
+
+    removed_fields = ("created_at", "billing_time")

@@ -241,13 +241,17 @@ class RequestTest(ClusterTestCase):
                         == "confirmed",
                     )
 
-            # So few setups never wait in the queue. They reach their deadline and the 202 without a stream.
-            stream_ids = list(itertools.islice(unused_ids, 4))
+            # These setups reach their deadline and the 202 without a stream. The first four never wait in the queue,
+            # and the origin may shed the others.
+            stream_ids = list(itertools.islice(unused_ids, 100))
             with pause_nodes(self.cluster.list_nodes("c")):
-                self.cancel_setups(connection, stream_ids)
+                self.cancel_setups(connection, stream_ids[:4])
+                self.cancel_setups(connection, stream_ids[4:])
                 time.sleep(6)
                 flood.exchange_ping(connection)
-            for stream_id in stream_ids:
+            for index, stream_id in enumerate(stream_ids):
+                if index >= 4 and self.origin.call_until_final("GET", f"cancelled-{stream_id}").status == 404:
+                    continue
                 wait_until(
                     f"the setup of stream {stream_id} ends",
                     lambda: self.assert_call(200, "GET", f"cancelled-{stream_id}")["outcome"] != "pending",

@@ -15,7 +15,7 @@ determine it only if the whole path is upgraded. The checkers of the earlier rel
 **Options.** No listing shows the order in which a domain saw the two signals, so a checker could only accept both amounts again.
 
 **Fix.** The checker is unchanged, and the workload is split. The two orders differ only by the setup fee. `RacingDisruptionUpgradeTest` keeps the races, without setup fees. `RollingUpgradeTest` keeps the
-fees, and its operators disrupt reservations that no client changes. The fee of a raced reservation beside an earlier release is no longer checked.
+fees, and its operators disrupt reservations that no client changes. A [review](review-of-changed-tests.md) gave the racing class its fees again, and it accepts either amount after a race.
 
 ## "impaired, but no reroute was refused"
 

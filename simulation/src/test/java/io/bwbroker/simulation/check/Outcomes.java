@@ -27,6 +27,8 @@ public final class Outcomes {
                                         || (earlier.getPhase() == Phase.COMMITTING
                                                 && later.getPhase() == Phase.RELEASING))
                                 && extractOutcome(earlier).equals(extractOutcome(later))));
+        // FeedChecker checks the end of some replacements only on their arrival.
+        valid &= !later.getRequest().hasReplaces() || later.getEndS() == earlier.getEndS();
         verify(valid, "the reservation\n%s\nhas become\n%s", earlier, later);
     }
 

@@ -118,7 +118,7 @@ final class GroupFixture {
         waitUntil("a member leads", () -> group.findLeader() >= 0);
         HistoryStateMachine leader = group.getStateMachine(group.findLeader());
         int expectedCount = Math.max(leader.getAppliedCount(), getCommittedCount()) + 100;
-        waitUntil("entries commit", () -> leader.getAppliedCount() >= expectedCount, 10 * TIMEOUT_MS);
+        waitUntil("entries commit", () -> leader.getAppliedCount() >= expectedCount);
         stopLoad();
         scheduler.runFor(2000);
         List<Long> leaderValues = history.getAppliedValues(group.getDisk(group.findLeader()));

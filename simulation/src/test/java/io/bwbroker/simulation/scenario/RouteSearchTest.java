@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A request from d0 is refused only if no route would have been admitted. */
 class RouteSearchTest {
@@ -105,11 +107,12 @@ class RouteSearchTest {
         assertThat(countDecisions() - initialCount).isLessThan(30);
     }
 
-    @Test
-    void leavesATransitDomainThatRefusesRouteAfterRoute() {
+    @ParameterizedTest
+    @ValueSource(strings = {"size(links) < 1", "'absent' in links"})
+    void leavesATransitDomainThatRefusesRouteAfterRoute(String rule) {
         RoutingModel model = RoutingModel.createRandom(new Random(4), 60, 400, 0, 0);
         addLeaves(model, "d59", "last");
-        model.addRule("d59", "'absent' in links", _ -> false);
+        model.addRule("d59", rule, _ -> false);
         String previousId = "d0";
         for (int i = 0; i < 12; i++) {
             addLeaves(model, previousId, "detour" + i);

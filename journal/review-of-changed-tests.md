@@ -1,0 +1,49 @@
+# Review of the tests that changed since adc90eb
+
+A model reviewer that wrote none of them compared each modified or deleted line of a test or checker with the promises.
+
+## Looser, and tightened
+
+| Check | It had lost | Now |
+| --- | --- | --- |
+| `RacingDisruptionUpgradeTest` | Setup fees, so any fee credit of a raced reservation would have passed | It has the fees of `adc90eb`, and accepts either amount only after a race. Unlike there, an outage that the origin does not list also counts as one (money-5). |
+| `test_requests`, cancelled streams | 4 instead of 100 cancelled setups reached their deadline | 100 are sent. Each must end, or have been shed. |
+| `test_generated_clients` | No client was generated from the unchanged document | One class uses that document, and one omits two fields |
+| `SkewedSnapshotTest` | Entries had 100 s instead of 10 s to commit | 10 s |
+| `RouteSearchTest` | The rule `size(links) < 1` | It runs with both rules |
+| `RequestChecker` | It left the end of a replacement of extra time to `FeedChecker`, which sees only its arrival | `Outcomes` requires that this end never changes |
+
+## Still looser
+
+| Check | Difference |
+| --- | --- |
+| `FloodTest.test_open_streams` | On the native image it tolerates an election, which is a known issue. It also passes without one. |
+| `RacingDisruptionUpgradeTest` | One case upgrades the remaining carriers before its last checks, from both releases, although only `afa51d9` is known to need that. `RollingUpgradeTest` ends with mixed releases, but withdraws no outage. |
+| `.ci/run` | The fault scenarios run two at a time instead of three, and without other tests beside them. Their limits are unchanged. They failed under the earlier load (replica-8, replica-9). |
+
+## Changed by a fix or a decision
+
+| Checks | Reason |
+| --- | --- |
+| `DataLossTest`, `DeadCarrierChecker.resumeNeighbours`, the deleted `RollbackTest.servesWhileNeighbourIsDown` | After a full restart a domain waits for every neighbour |
+| `SafetyRuleTest`, the mutation `rule8-early-confirmation` | A 201 waits for its completion record. A new test and mutation check that. |
+| The repeated `refused` events in `DataLossTest` and `test_data_loss`; `disableDeposits` in three cases | Deposits. `DepositTest` has those cases with deposits. |
+| `DomainModel` and `check_outages` about sales during an outage; `test_disruptions`; the deleted case of `FeedRoutingTest` | An outage refuses only added load. `OutageReplacementTest` has the opposite of that case. |
+| `check_reroute_costs` | The old check contradicted the limit of all reroutes together |
+| `DisruptionChecker`: `impaired` after `replaced`; `DomainModel.keepsAmounts` | A release can bring an outage, which must be reported |
+| `FeedChecker.isStalledChange`, `DomainModel.concurrentRequestIds` | A dead carrier must not delay a reroute |
+| `FeedChecker`: health, and the extension of an ended feed | Two diverse backups protect; a termination does not shorten a feed |
+| `FederationModel.isHonest` and `RELEASED` | The exemptions need an impersonated or written-off domain on the path |
+| `CreditTest`: `billing_time` of a delayed commit | A domain replaces a release time that is over 60 s old. The amounts are now checked too. The fix has caused money-29. |
+| `MoneyModel` | After a carrier has lowered its setup fee, a replacement charges and credits the lower one. The move still costs nothing, but the credit is not literally the old fee. |
+| `BookingScenarios` | The console promises the quoted price, not the route, and rejects a change of a feed that has changed meanwhile |
+| `DisruptionTest`, `DeadCarrierTest` | A write-off needs an absence of 2 s (dead-5) |
+| `StrictRequestTest`, `RocksStoreTest`, `StoreLayoutTest`, `RowCacheTest` | guard-5, replica-6, format version 4, the larger cache |
+
+## As strict or stricter
+
+`StatementPeriodIT`, `LargeFeedTest`, `PriceChecker`, `RecoveryChecker`, `OpenApiContract`, `test_leaving`, `test_dead_carrier`, `FeedRestoreTest`, `ExtensionTest` and the remaining files.
+The new exemptions in `promises.py`, `disruption_promises.py`, `change_promises.py` and `DisruptionChecker` need a restore, a write-off or a recorded call about a feed. Of the earlier tests that they check, only
+`WriteOffTest` has one, and it now asserts the absence of charges itself.
+
+The checks that `DeadCarrierChecker` has gained ran only for the first 100 seeds. At least 14 of the next 600 failed them: 7 kept a hold for over 10 s, and in 7 a correct refusal took 5.0 to 6.4 s.
