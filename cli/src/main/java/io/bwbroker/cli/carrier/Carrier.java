@@ -102,7 +102,10 @@ final class Carrier {
     List<String> findRunningNodeIds(List<Node> nodes) throws IOException {
         try (LocalCluster cluster = openCluster()) {
             Set<String> localNodeIds = cluster.findProcesses(nodes).keySet();
-            return nodes.stream()
+            Set<String> nodeIds = nodes.stream().map(Node::id).collect(Collectors.toSet());
+            // After an interrupted `replace-node`, cluster.json has an older address than the node's own file.
+            return cluster.listNodes().stream()
+                    .filter(node -> nodeIds.contains(node.id()))
                     .filter(node -> localNodeIds.contains(node.id())
                             || cluster.fetchStatus(node).isPresent())
                     .map(Node::id)

@@ -1,5 +1,6 @@
 package io.bwbroker.cli.carrier;
 
+import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.text.CsvOutput;
 import io.bwbroker.cli.support.text.Formats;
 import io.bwbroker.cli.support.text.PeriodOptions;
@@ -47,6 +48,14 @@ final class CarrierStatementCommand implements Callable<Integer> {
         String currency;
         try (OperatorClient operator = carrier.openOperator()) {
             String domain = operator.getEndpoint().id();
+            String state = operator.call("GET", "/v1/domain/recovery", null)
+                    .path("state")
+                    .asText();
+            if (state.equals("recovering") || state.equals("awaiting_neighbour")) {
+                throw new CommandException(
+                        "domain " + domain + " is " + state
+                                + ", so its ledger may lack entries; GET /v1/domain/recovery names the neighbours that it waits for");
+            }
             currency = operator.getDirectory().currency();
             operator.forEachCharge(0, charge -> addEntry(domain, period, charge, false));
             operator.forEachCredit(0, credit -> addEntry(domain, period, credit, true));
