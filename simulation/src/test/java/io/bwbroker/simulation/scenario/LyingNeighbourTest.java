@@ -128,6 +128,7 @@ class LyingNeighbourTest {
                 signal.setAttempt(Envelope.parseAttempt(signal.getAttempt()).toBuilder()
                         .setSequence(FLOOD_SIGNAL_COUNT + index)
                         .setRequestId("flood-" + index)
+                        .setMbps(1)
                         .build()
                         .toByteString());
             }
