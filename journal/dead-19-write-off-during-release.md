@@ -8,7 +8,8 @@
 
 **Options.** The rule of `adc90eb` is right for this run, but wrong for every release between the death and the write-off, which is a far longer time. Presuming the tiers if `RELEASE` left on a live session would be wrong for a carrier that hangs.
 
-**Fix.** Once c has recorded a plain release whose answer it must wait for, it reports that to b, which relays it to a. a logs it, and its write-off then presumes the tiers. c no longer adds its own write-off to such a release.
+**Fix.** Once c has recorded a plain release whose answer it must wait for, it reports that to b, which relays it to a. a logs it, and its write-off then presumes the tiers. c dates its own write-off of such a release at the reservation's end. That changes no credit, but makes a later domain keep the release time, and report the claim if it is over 60 s old.
+The first version omitted the write-off, and the simulation showed a later domain that took its own time (seed 1982).
 The doubt thus lasts for one round trip between b and c, however long the later carriers take. The tester's script passes with that.
 
 **Cost and limits.** Two signals and one log record for each domain after the third of a path. If a second carrier beyond c is written off during the same release, c credits a termination while a has presumed the tiers; before, both credited a termination.
@@ -20,5 +21,6 @@ a cannot tell the last two apart. So c would have to credit the third as a termi
 The proof assumes that signals follow the reservation's path.
 
 It does not cover the longer doubt about a replaced reservation. Its credits depend on the offers of the replacement, which a domain that is only on the old path does not have, so a report of c alone would not let a presume them.
+Nor does it cover a carrier beyond that has taken its own time before the write-off, because the release reached it over 60 s late.
 
-**Test.** `WriteOffTest.releaseThatHasCrossedTheDeadCarrierIsCreditedByTheTiers` and `WriteOffDuringReleaseTest` in `acceptance/`. `known-bugs/core/write_off_during_release_differs.py` now pauses c instead of d, and so shows the open case.
+**Test.** `WriteOffTest.releaseThatHasCrossedTheDeadCarrierIsCreditedByTheTiers`, `releaseThatHasCrossedTheDeadCarrierKeepsItsTime` and `WriteOffDuringReleaseTest` in `acceptance/`. `known-bugs/core/write_off_during_release_differs.py` now pauses c instead of d, and so shows the open case.

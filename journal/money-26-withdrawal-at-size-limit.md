@@ -10,4 +10,4 @@
 
 **Fix.** A change that grows the configuration must leave 8 bytes for each outage in force. Both changes of a `PUT` are in one entry.
 
-**Test.** `ConfigValidatorTest.withdrawalOfAnAcceptedOutageFitsTheSizeLimit`. The single entry has no test.
+**Test.** `ConfigValidatorTest.withdrawalOfAnAcceptedOutageFitsTheSizeLimit`. `OutageChangeTest.changeOfAnOutageIsOneLogEntry` has the single entry, which the simulation also checks in every run.

@@ -10,6 +10,8 @@
 
 **Fix.** Such a replacement's whole price is credited if it has no time after the old end. It cannot buy another match, so money-16 stays fixed.
 
+**Second fix.** After more than 60 s that member, and with it the revision, was refused with `interval_ended`. That rule now exempts a replacement that ends no later than what it replaces.
+
 **Cost and limits.** The feed still lists the reservation of one second. The credit is at most the old price, and a disrupted part gets the credit of its disruption instead, which omits that second.
 
 **Test.** `CreditTest.revisionThatIsContinuedAfterTheEndOfAPartAddsNoCostForIt`.

@@ -10,7 +10,6 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 | Guards | Large bodies with unknown tokens could fill the buffer of callers that have not authenticated. |
 | Replicas | A single node's advice to delete the progress file may not work. `ForkDetector` has had no independent test on real nodes. |
 | Operations | No alert covers an isolated follower. The systemd unit has never run under systemd. |
-| Money | A revision that a new leader continues over 60 s after the end of its running part may be refused with `interval_ended`. |
 | Holds | `chaos rolled-back-disk-worst-case` once kept holds for 13.5 s, with a clean audit, at a load average of 70 to 90 on 32 cores. That resembles replica-8, but the cause was not traced. |
 | Upgrades | The repair of a feed that `adc90eb` has migrated splits off a rebooking, which changes that feed's ID. |
 | Restores | Neighbours keep deposits without a quota. |

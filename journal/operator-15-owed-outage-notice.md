@@ -11,6 +11,10 @@
 **Second fix.** A leader keeps the latest 1,024 notices that it has relayed for further carriers until their answers pass, and `BorderCheck` counts those too. Their owners repeat them, so a new leader has them within 4 s.
 Storing each would add a log record in every transit domain to each impaired reservation, and need an index. A notice stops counting once the origin would date its outage after the reservation's end, which is a day later.
 
+**Third fix.** A model tester of operations showed the same for the remover's own outage, which leaves the configuration once it is withdrawn and every origin knows that. The check now also reads the withdrawn ones from the
+history of changes (`RemovalTest.withdrawnOutageBlocksRemovalOnlyIfItIsOwed`). They count for a day after the reservation's end, because an origin that has lost the reservation would otherwise block the removal for good.
+If the origin is down for longer, the customer is credited, but the carriers beyond the border only once it has a link again.
+
 **What stays open.** A notice that has not reached the removing leader. That leader sees the same as if no outage had been declared, and an outage may be declared a day late, or its owner be down for any time.
 So no check at the removal can tell, and no signal crosses the border afterwards. Only keeping sessions with former neighbours could deliver it, which would undo the removal of a carrier.
 

@@ -29,6 +29,8 @@ The harness had three errors of its own. It allowed a reply 5.5 s, but the broke
 check, so late signals now stop 3 s after healing. And it has to ignore writes that change nothing, because only the
 leader rewrites the header for a read barrier (this one was seen by reading, before the first run).
 
+Those two limits were lifted later. The bound is the documented 6 s, a late signal may arrive at any time, and `TimeoutChecker` gives each hold its own 10 s.
+
 ## Mutations
 
 The directed tests detect all 26 mutations. 300 random seeds detect 19. They miss the three that need a lying neighbour,

@@ -9,6 +9,7 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.disruption.OutageHandler;
 import io.bwbroker.core.disruption.RelayedOutages;
 import io.bwbroker.core.model.ledger.Borders;
 import io.bwbroker.core.model.ledger.Disruptions;
@@ -105,23 +106,40 @@ final class BorderCheck {
 
     /** An origin that has the notice of an outage releases the reservation at its end, for the credit. */
     private void countUncreditedOutages(Runnable next) {
+        reader.readHistory(OutageHandler::listWithdrawnOutages, withdrawn -> countUncreditedOutages(withdrawn, next));
+    }
+
+    /** Nothing removes one of {@code allWithdrawn}, so it counts only for a day after the end of a reservation that its origin may have lost. */
+    private void countUncreditedOutages(List<Outage> allWithdrawn, Runnable next) {
         ImmutableList<Outage> outages =
                 state.getConfig().getMessage().getOutagesList().stream().collect(ImmutableList.toImmutableList());
-        if (outages.isEmpty()) {
+        ImmutableList<Outage> withdrawn = ImmutableList.copyOf(allWithdrawn);
+        if (outages.isEmpty() && withdrawn.isEmpty()) {
             next.run();
             return;
         }
-        long startS = outages.stream().mapToLong(Outage::getStartS).min().orElseThrow();
+        long minEndS = environment.getDomainTimeMs() / 1000 - Disruptions.MAX_BACKDATING_S;
+        long startS = outages.stream().mapToLong(Outage::getStartS).reduce(minEndS, Math::min);
         countRows(
                 "uncredited outages",
                 (history, cursor) -> history.listLiveHolds(
                         cursor,
                         startS,
                         hold -> outages.stream()
-                                .anyMatch(outage -> Disruptions.isAffected(hold.getAllocation(), outage)),
+                                        .anyMatch(outage -> Disruptions.isAffected(hold.getAllocation(), outage))
+                                || (hold.getAllocation().getEndS() > minEndS
+                                        && withdrawn.stream().anyMatch(outage -> hasInterrupted(outage, hold))),
                         Sweep.PAGE_SIZE),
                 (Hold hold) -> losesOutageCredit(LocalAttempt.parseStored(hold.getAttempt(), state.getDomainId())),
                 next);
+    }
+
+    /** A hold that follows the withdrawal gets no notice, even if it starts in the past. */
+    private static boolean hasInterrupted(Outage withdrawn, Hold hold) {
+        return withdrawn.getStartS() < Disruptions.getEndS(withdrawn)
+                && hold.getDecision().getTimeMs() / 1000 < withdrawn.getWithdrawnAtS()
+                && hold.getAllocation().getStartS() < Disruptions.getEndS(withdrawn)
+                && Disruptions.isAffected(hold.getAllocation(), withdrawn);
     }
 
     /** {@code local} has an outage. Before its end it counts as an allocation. */

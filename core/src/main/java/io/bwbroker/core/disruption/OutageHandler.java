@@ -68,7 +68,8 @@ public final class OutageHandler {
         }
     }
 
-    private static List<Outage> listWithdrawnOutages(History history) {
+    /** Returns the latest ones, also those that the configuration no longer has. */
+    public static List<Outage> listWithdrawnOutages(History history) {
         Queue<Outage> outages = EvictingQueue.create(MAX_REPEATED_COUNT);
         history.scanConfigChanges(
                 0,

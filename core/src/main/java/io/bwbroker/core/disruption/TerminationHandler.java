@@ -159,6 +159,7 @@ public final class TerminationHandler {
 
     private final Sweep<Termination> sweep;
     private final PresumedReleases presumedReleases;
+    private final OwedAborts owedAborts;
     private final Map<ByteString, OwnRelease> ownReleases = new HashMap<>();
     private final SetMultimap<String, PendingCall<Termination>> callsByReservationId = LinkedHashMultimap.create();
     private final Map<String, WriteOff> writeOffsByNeighbourId = new HashMap<>();
@@ -177,14 +178,20 @@ public final class TerminationHandler {
         this.notices = notices;
         this.inheritedHoldSeq = state.getNextDecisionSeq() - 1;
         notices.setSettlementCheck(this::settleWithoutUpstream);
+        this.presumedReleases = new PresumedReleases(state.getDomainId(), reader, participant);
+        this.sweep = new Sweep<>(reader, () -> TerminationHandler::readIncomplete, this::execute);
+        this.owedAborts = new OwedAborts(reader, participant, sweep);
         participant.setAbortedListener(local -> {
+            owedAborts.onAborted(local);
             OwnRelease release = ownReleases.remove(local.key());
             if (release != null) {
                 release.complete();
             }
         });
-        this.presumedReleases = new PresumedReleases(state.getDomainId(), reader, participant);
-        this.sweep = new Sweep<>(reader, () -> TerminationHandler::readIncomplete, this::execute);
+    }
+
+    OwedAborts getOwedAborts() {
+        return owedAborts;
     }
 
     /** Continues the terminations and write-offs that an earlier leader has begun, or a recovery has returned. */
@@ -226,6 +233,7 @@ public final class TerminationHandler {
             appendOrder(limitOrder(order).setReconnected(true));
         }
         presumedReleases.startPass();
+        owedAborts.onNeighbourConnected(neighbourId);
     }
 
     /** Logs the start of a lasting absence as a row without a disruption, so that a later leader's write-off covers all of it. */
@@ -396,6 +404,10 @@ public final class TerminationHandler {
             startWriteOff(termination);
             return;
         }
+        if (termination.getAbortOwed()) {
+            owedAborts.startDelivery(parseAttempt(termination.getAttempt()), termination);
+            return;
+        }
         TerminationNotice notice = new TerminationNotice(parseAttempt(termination.getAttempt()), termination);
         notice.start();
         if (Disruptions.isWriteOff(
@@ -470,7 +482,11 @@ public final class TerminationHandler {
                 row -> createKey(row.getReservationId()),
                 cursor,
                 Sweep.PAGE_SIZE);
-        return new Page<>(page.rows().stream().filter(row -> !row.getComplete()).toList(), page.nextCursor());
+        return new Page<>(
+                page.rows().stream()
+                        .filter(row -> !row.getComplete() || row.getAbortOwed())
+                        .toList(),
+                page.nextCursor());
     }
 
     private static ByteString createKey(String reservationId) {

@@ -69,6 +69,9 @@ final class WriteOff {
             Disruption disruption = Disruptions.markUnconfirmed(
                     order.getDisruption(), local.attempt().getStartS());
             result.setHoldCount(result.getHoldCount() + 1);
+            if (local.getDownstreamDomain().equals(order.getReservationId())) {
+                terminations.getOwedAborts().addAbort(local, disruption);
+            }
             if (local.isOrigin()) {
                 notices.relayNotice(local, disruption);
             } else {

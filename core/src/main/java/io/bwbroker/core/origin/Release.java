@@ -227,11 +227,14 @@ final class Release extends Operation {
     /** Sets each hop's credit from the release times in the origin's {@code attemptRecord}. */
     static Reservation.Builder addCredits(Reservation reservation, AttemptRecord attemptRecord) {
         Reservation.Builder credited = reservation.toBuilder();
-        // RELEASED or a recovery may have brought further ones.
+        // RELEASED or a recovery may have brought further ones. A write-off after the end has only answered the
+        // release.
+        List<Disruption> reported = attemptRecord.getDisruptionsList().stream()
+                .filter(known -> !Disruptions.isWriteOffAfter(known, reservation.getEndS()))
+                .toList();
         credited.clearDisruptions()
                 .addAllDisruptions(Disruptions.applyWithdrawals(
-                        Disruptions.merge(reservation.getDisruptionsList(), attemptRecord.getDisruptionsList()),
-                        attemptRecord.getDisruptionsList()));
+                        Disruptions.merge(reservation.getDisruptionsList(), reported), reported));
         long[] refundsMicros = Billing.computeRefundsMicros(attemptRecord);
         List<Long> timesS = Billing.listReleaseTimesS(attemptRecord);
         for (int i = 0; i < refundsMicros.length; i++) {

@@ -67,13 +67,13 @@ record Admitter(
     }
 
     Verdict evaluateAttempt(LocalAttempt local) {
-        Refusal refusal = checkTimes(local);
-        if (refusal != null) {
-            return new Verdict.Refused(refusal);
-        }
         AttemptRecord replaced = local.hasContext()
                 ? ReplacementProofs.findReplacedAttemptRecord(local, log::findAttemptRecord, signer)
                 : null;
+        Refusal refusal = checkTimes(local, replaced);
+        if (refusal != null) {
+            return new Verdict.Refused(refusal);
+        }
         List<Hold> replacedHolds = local.hasContext() ? listReplacedHolds(local, replaced) : List.of();
         Verdict verdict = state.getConfig()
                 .getAdmission()
@@ -242,8 +242,7 @@ record Admitter(
     }
 
     /** The arrival time is also the billing time, so this keeps a neighbour from moving a charge to another period. */
-    private @Nullable Refusal checkTimes(LocalAttempt local) {
-
+    private @Nullable Refusal checkTimes(LocalAttempt local, @Nullable AttemptRecord replaced) {
         long timeS = environment.getDomainTimeMs() / 1000;
         long skewS = local.getArrivalMs() / 1000 - timeS;
         if (!local.isOrigin() && Math.abs(skewS) > ClockGuard.MAX_SKEW_S) {
@@ -255,7 +254,11 @@ record Admitter(
                             + (skewS < 0 ? "behind" : "ahead of") + " that of " + local.getDomain());
         }
         long endedS = timeS - local.getEndS();
-        return endedS > ClockGuard.MAX_SIGNAL_DELAY_S
+        // A revision that a new leader continues keeps its member for a part that has ended since, which is credited in
+        // full.
+        boolean endsWithReplaced = replaced != null
+                && local.getEndS() <= replaced.getHold().getAllocation().getEndS();
+        return endedS > ClockGuard.MAX_SIGNAL_DELAY_S && !endsWithReplaced
                 ? createRefusal(local, "interval_ended", "does not admit an interval that ended " + endedS + " s ago")
                 : null;
     }

@@ -76,6 +76,10 @@ record ReleaseHandler(
                 .setReleasedAtS(selectReleaseTimeS(local, hold, signal))
                 .setCreditDeferred(signal.getCreditDeferred())
                 .setRefundsTotal(record.getReservation().getNeverConfirmed());
+        if (claimsCrossedRelease(local, signal)
+                && released.getReleasedAtS() != clockGuard.boundEventTimeS(released.getReleasedAtS())) {
+            released.setClaimedTakeoverS(released.getReleasedAtS());
+        }
         if (signal.hasReplacementAttempt()) {
             released.setReplacementAttempt(signal.getReplacementAttempt()).setReplacementVerified(replacement != null);
         }
@@ -98,6 +102,7 @@ record ReleaseHandler(
         long boundedS = clockGuard.boundEventTimeS(claimedS);
         boolean fixed = signal.getDisruptionsList().stream().anyMatch(Disruptions::isWriteOff)
                 && (claimedS >= local.getEndS()
+                        || claimsCrossedRelease(local, signal)
                         || Disruptions.affectInterval(signal.getDisruptionsList(), local.getStartS(), local.getEndS()));
         if (local.isOrigin()
                 || boundedS == claimedS
@@ -109,6 +114,16 @@ record ReleaseHandler(
                 local.getReservationId(),
                 "released_at from " + local.getUpstreamDomain() + " differs by " + (claimedS - boundedS) + " s");
         return boundedS;
+    }
+
+    /** Returns whether {@code signal} is a plain release of unused time, whose write-off only fixes its time. */
+    private static boolean claimsCrossedRelease(LocalAttempt local, Signal signal) {
+        return !local.isOrigin()
+                && signal.getReleasedAtS() < local.getEndS()
+                && signal.getReplacementAttempt().isEmpty()
+                && signal.getDisruptionsCount() > 0
+                && signal.getDisruptionsList().stream()
+                        .allMatch(known -> Disruptions.isWriteOffAfter(known, local.getEndS()));
     }
 
     /** Returns the disruptions of {@code signal}, and those of this domain whose notices it may have overtaken. */
@@ -259,9 +274,13 @@ record ReleaseHandler(
                     .build();
             List<Disruption> disruptions = collectDisruptions(local, released.build(), signal, /* terminable= */ true);
             attemptRecord = freeAllocation(local, released, disruptions, List.of(), null, LogRecord.newBuilder());
-        } else if (attemptRecord.getCreditPending()
-                && Disruptions.isWriteOff(termination)
-                && !reportsProgress(local, attemptRecord)) {
+        } else if (Disruptions.isWriteOff(termination) && reportsProgress(local, attemptRecord)) {
+            // From the end on it changes no credit, but the downstream domains keep the time that the other side
+            // presumes.
+            Disruption afterEnd =
+                    termination.toBuilder().setStartS(local.getEndS()).build();
+            attemptRecord = storeIfChanged(attemptRecord, Billing.mergeDisruptions(attemptRecord, List.of(afterEnd)));
+        } else if (attemptRecord.getCreditPending() && Disruptions.isWriteOff(termination)) {
             attemptRecord = storeIfChanged(attemptRecord, addWriteOff(attemptRecord, termination));
         }
         continueRelease(local, attemptRecord);
@@ -282,7 +301,9 @@ record ReleaseHandler(
                 && !released.getCreditDeferred()
                 && released.hasReplacementAttempt()
                 && released.getReplacementAttempt().isEmpty()
-                && released.getDisruptionsCount() == 0;
+                && released.getDisruptionsList().stream()
+                        .allMatch(known -> Disruptions.isWriteOffAfter(
+                                known, released.getHold().getAllocation().getEndS()));
     }
 
     /** Returns whether the domain before the upstream neighbour is told that the release has crossed that neighbour. */
@@ -482,8 +503,13 @@ record ReleaseHandler(
                     .setReplacementVerified(true)
                     .setCreditPending(true)
                     .setCreditDeferred(!old.isOrigin());
-            freeAllocation(
-                    old, released, hold.getContext().getDisruptionsList(), List.of(), hold, LogRecord.newBuilder());
+            Signal signal = Signal.newBuilder()
+                    .setReplacementAttempt(hold.getAttempt())
+                    .addAllDisruptions(hold.getContext().getDisruptionsList())
+                    .build();
+            // The outages of this domain may have left its configuration when the RELEASE arrives.
+            List<Disruption> disruptions = collectDisruptions(old, released.build(), signal, /* terminable= */ false);
+            freeAllocation(old, released, disruptions, List.of(), hold, LogRecord.newBuilder());
         }
     }
 

@@ -28,8 +28,8 @@ import java.util.function.Function;
 public final class CheckedClient {
     public static final String CUSTOMER = "jelvane";
 
-    /** 5 s for the outcome, 1 s for the barrier of the answer, and the period of the broker's timeout check. */
-    private static final long MAX_REPLY_DELAY_MS = 6_050;
+    /** As in docs/api.md. {@code DeadlineTest} has the 5 s of a domain whose replication works. */
+    private static final long MAX_REPLY_DELAY_MS = 6_000;
 
     private final Federation federation;
     private final FederationModel model;
@@ -265,13 +265,7 @@ public final class CheckedClient {
         if (Outcomes.isPending(reservation)) {
             return;
         }
-        // The origin logs the end of a commit or release after it has answered, but the start before.
-        Phase leastPhase = switch (reservation.getPhase()) {
-            case CONFIRMED -> Phase.COMMITTING;
-            case RELEASED -> Phase.RELEASING;
-            default -> reservation.getPhase();
-        };
-        Outcomes.checkSuccessor(reservation.toBuilder().setPhase(leastPhase).build(), committed);
+        Outcomes.checkSuccessor(reservation, committed);
         RequestChecker.checkRoute(federation.getSpec(), reservation.getRequest(), reservation, findCommitted(node));
         if (model.isHonest(reservation)) {
             LedgerChecker.checkOutcome(model, node.getDomain().getId(), reservation);

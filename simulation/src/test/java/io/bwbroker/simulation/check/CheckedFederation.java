@@ -2,7 +2,6 @@ package io.bwbroker.simulation.check;
 
 import static com.google.common.base.Verify.verify;
 
-import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.simulation.federation.Conditions;
@@ -44,9 +43,15 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
 
     /** Ends all faults, and requires that the brokers finish everything in time without any client's help. */
     public void healAndCheckProgress() {
+        healAndCheckProgress(HOLD_RELEASE_TIMEOUT_MS);
+    }
+
+    /** The requests and releases get {@code timeoutMs}. Each hold has {@link #HOLD_RELEASE_TIMEOUT_MS} of its own. */
+    public void healAndCheckProgress(long timeoutMs) {
         federation.heal();
         Scheduler scheduler = federation.getScheduler();
-        scheduler.runForMs(HOLD_RELEASE_TIMEOUT_MS);
+        TimeoutChecker timeouts = new TimeoutChecker(this, scheduler.getTimeMs(), _ -> false, (_, _) -> true);
+        timeouts.runForMs(timeoutMs);
         // An origin retries a reroute whenever it becomes affordable, so one may have just started. It gets its own
         // deadline.
         Set<String> recentIds = listRecentRerouteIds();
@@ -56,11 +61,21 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
             unfinished = findUnfinished(Set.of());
         }
         verify(unfinished == null, "%s", unfinished);
+        // A late HOLD may have just arrived.
+        while (countSurvivingHolds() > 0) {
+            timeouts.runForMs(100);
+        }
         for (DomainModel domain : model.getDomains()) {
             domain.getReservations().values().forEach(row -> LedgerChecker.checkOutcome(model, domain.getId(), row));
         }
         client.checkAllAnswered();
         checkReplicasAgree();
+    }
+
+    private int countSurvivingHolds() {
+        return model.listSurvivors().stream()
+                .mapToInt(domain -> domain.listHolds().size())
+                .sum();
     }
 
     /** Returns the reservation IDs of the reroutes of the last {@link #REROUTE_TIMEOUT_MS}, and of what they replace. */
@@ -79,14 +94,9 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
         return ids;
     }
 
-    /** Describes a hold or an unfinished reservation whose reservation ID is not in {@code excludedIds}, or returns null. */
+    /** Describes an unfinished reservation whose reservation ID is not in {@code excludedIds}, or returns null. */
     private String findUnfinished(Set<String> excludedIds) {
         for (DomainModel domain : model.listSurvivors()) {
-            for (Hold hold : domain.listHolds()) {
-                if (!excludedIds.contains(hold.getAllocation().getReservationId())) {
-                    return domain.getId() + " has leaked the hold " + hold;
-                }
-            }
             for (Map.Entry<String, Reservation> entry : domain.getReservations().entrySet()) {
                 Reservation row = entry.getValue();
                 if ((Outcomes.isPending(row) || row.getPhase() == Reservation.Phase.RELEASING)
@@ -101,9 +111,12 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
     /** Follows {@link #healAndCheckProgress} in a run without a rollback. */
     public void checkDisruptions() {
         // A reroute may have started while the replicas caught up.
-        federation.getScheduler().runUntil(() -> findUnfinished(Set.of()) == null, REROUTE_TIMEOUT_MS);
+        federation
+                .getScheduler()
+                .runUntil(() -> findUnfinished(Set.of()) == null && countSurvivingHolds() == 0, REROUTE_TIMEOUT_MS);
         String unfinished = findUnfinished(Set.of());
         verify(unfinished == null, "%s", unfinished);
+        verify(countSurvivingHolds() == 0, "holdCount=%s remains", countSurvivingHolds());
         for (DomainModel domain : model.listSurvivors()) {
             DisruptionChecker.checkDomain(model, domain);
             domain.feeds.checkEvents(

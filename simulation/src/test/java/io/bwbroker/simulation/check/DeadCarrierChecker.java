@@ -12,22 +12,19 @@ import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.WriteOffResult;
 import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.Federation;
+import io.bwbroker.simulation.federation.SimulatedNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Checks a federation in which the domain {@code deadId} stays down, and no other fault remains. {@code thorough} adds the age of every hold, and the ledgers across it. */
-public record DeadCarrierChecker(CheckedFederation checked, String deadId, boolean thorough) {
+/** Checks a federation in which the domain {@code deadId} stays down, and no other fault remains. */
+public record DeadCarrierChecker(CheckedFederation checked, String deadId) {
     /** A request that stalled holds keep waiting is refused within a minute, and so is the reroute that follows. */
     private static final long SETTLE_MS = 150_000;
 
-    public DeadCarrierChecker(CheckedFederation checked, String deadId) {
-        this(checked, deadId, true);
-    }
-
     /** Requires that everything finishes that does not cross the dead domain, and that its write-off ends the rest. */
     public void checkProgressAndWriteOff() {
-        checkProgress(true);
+        checkProgress(true, SETTLE_MS);
         checked.model().markWrittenOff(deadId);
         Federation federation = checked.federation();
         for (Link link : federation.getSpec().listLinks()) {
@@ -43,7 +40,7 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId, boole
                 verify(call.getValue().getComplete(), "the write-off over %s is incomplete", link);
             }
         }
-        checkProgress(false);
+        checkProgress(false, SETTLE_MS);
         listLiveDomains().forEach(this::checkWrittenOff);
     }
 
@@ -52,6 +49,15 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId, boole
         checked.federation().getScheduler().runForMs(CheckedFederation.HOLD_RELEASE_TIMEOUT_MS);
         checked.checkReplicasAgree();
         checked.checkDisruptions();
+    }
+
+    /** Starts the written-off domain again, and requires that it frees and credits by itself what the others have given up. */
+    public void checkReturn() {
+        checked.federation().heal();
+        checked.model().markReturned(deadId);
+        checkProgress(false, CheckedFederation.HOLD_RELEASE_TIMEOUT_MS);
+        checkSurvivors();
+        checked.model().getDomains().forEach(new WriteOffLedgerChecker(checked.model(), deadId)::checkReturn);
     }
 
     /** After a restart, only its operator can vouch for a neighbour of {@code deadId}. */
@@ -67,24 +73,30 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId, boole
     }
 
     /** Only what was unfinished at the start counts, because an impaired feed may start another reroute at any time. */
-    private void checkProgress(boolean exemptsCrossing) {
+    private void checkProgress(boolean exemptsCrossing, long settleMs) {
         Map<DomainModel, List<String>> earlierIds = new HashMap<>();
-        if (thorough) {
-            checkHoldsEnd(
-                    exemptsCrossing, /* precedesResume= */ exemptsCrossing, CheckedFederation.HOLD_RELEASE_TIMEOUT_MS);
-        } else {
-            checked.federation().getScheduler().runForMs(CheckedFederation.HOLD_RELEASE_TIMEOUT_MS);
-        }
+        long startMs = checked.federation().getScheduler().getTimeMs();
+        createTimeoutChecker(startMs, exemptsCrossing, /* precedesResume= */ exemptsCrossing)
+                .runForMs(CheckedFederation.HOLD_RELEASE_TIMEOUT_MS);
         for (DomainModel domain : listLiveDomains()) {
             earlierIds.put(domain, List.copyOf(domain.getReservations().keySet()));
         }
         if (exemptsCrossing) {
+            listLiveDomains()
+                    .forEach(domain -> domain.listHolds().stream()
+                            .filter(this::awaitsResume)
+                            .forEach(hold -> domain.restartHoldTime(
+                                    hold, checked.federation().getScheduler().getTimeMs())));
+            listLiveDomains().stream()
+                    .filter(domain -> isUnverified(domain.getId()))
+                    .forEach(domain -> domain.getReservations()
+                            .values()
+                            .forEach(request -> domain.recordProgress(
+                                    request, checked.federation().getScheduler().getTimeMs())));
             resumeNeighbours();
         }
-        long holdTimeoutMs = thorough ? CheckedFederation.HOLD_RELEASE_TIMEOUT_MS : SETTLE_MS;
-        for (long elapsedMs = 0; elapsedMs < SETTLE_MS; elapsedMs += holdTimeoutMs) {
-            checkHoldsEnd(exemptsCrossing, /* precedesResume= */ false, holdTimeoutMs);
-        }
+        createTimeoutChecker(startMs, exemptsCrossing, /* precedesResume= */ false)
+                .runForMs(settleMs);
         for (DomainModel domain : listLiveDomains()) {
             for (String id : earlierIds.get(domain)) {
                 Reservation reservation = domain.findReservation(id);
@@ -102,22 +114,18 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId, boole
         checked.client().checkAllAnswered();
     }
 
-    /** Requires that every present hold is gone after {@code timeoutMs}. */
-    private void checkHoldsEnd(boolean exemptsCrossing, boolean precedesResume, long timeoutMs) {
-        Map<DomainModel, List<Hold>> earlierHolds = new HashMap<>();
-        listLiveDomains().forEach(domain -> earlierHolds.put(domain, domain.listHolds()));
-        checked.federation().getScheduler().runForMs(timeoutMs);
-        for (DomainModel domain : listLiveDomains()) {
-            for (Hold hold : earlierHolds.get(domain)) {
-                verify(
-                        domain.findHold(hold.getAttempt()) == null
-                                || (exemptsCrossing && crossesDeadDomain(hold.getAttempt()))
-                                || (precedesResume && awaitsResume(hold)),
-                        "%s keeps %s",
-                        domain.getId(),
-                        hold);
-            }
-        }
+    private TimeoutChecker createTimeoutChecker(long startMs, boolean exemptsCrossing, boolean precedesResume) {
+        return new TimeoutChecker(
+                checked,
+                startMs,
+                hold -> (exemptsCrossing && crossesDeadDomain(hold.getAttempt()))
+                        || (precedesResume && awaitsResume(hold)),
+                (origin, request) -> (precedesResume && isUnverified(origin.getId()))
+                        || (exemptsCrossing
+                                && dependsOnDeadDomain(
+                                        origin,
+                                        CheckedClient.getReservationId(origin.getId(), request.getRequestId()),
+                                        request)));
     }
 
     /** A restarted origin keeps the holds of a group, of which the dead neighbour may have committed another member. */
@@ -126,15 +134,19 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId, boole
         Reservation reservation = checked.model()
                 .getDomain(originId)
                 .findReservation(hold.getAllocation().getReservationId());
-        return (reservation == null || !reservation.getGroupId().isEmpty())
-                && checked.federation()
-                                .getDomain(originId)
-                                .getLeader()
-                                .getBroker()
-                                .getLocalView()
-                                .getCounts()
-                                .getVerifiedTerm()
-                        == 0;
+        return (reservation == null || !reservation.getGroupId().isEmpty()) && isUnverified(originId);
+    }
+
+    private boolean isUnverified(String domainId) {
+        List<SimulatedNode> leaders = checked.federation().getDomain(domainId).listLeaders();
+        return !domainId.equals(deadId)
+                && (leaders.isEmpty()
+                        || leaders.getLast()
+                                        .getBroker()
+                                        .getLocalView()
+                                        .getCounts()
+                                        .getVerifiedTerm()
+                                == 0);
     }
 
     private boolean dependsOnDeadDomain(DomainModel origin, String id, Reservation reservation) {
@@ -164,12 +176,16 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId, boole
         WriteOffLedgerChecker ledgers = new WriteOffLedgerChecker(checked.model(), deadId);
         new History(federation.getDomain(domain.getId()).getLeader().getDiskStore())
                 .listAttemptRecords(
-                        ByteString.EMPTY, hold -> thorough && crossesDeadDomain(hold.getAttempt()), Integer.MAX_VALUE)
+                        ByteString.EMPTY,
+                        // A wrong clock can book an interval that ends before the absence, which no write-off covers.
+                        hold -> crossesDeadDomain(hold.getAttempt())
+                                && hold.getAllocation().getEndS() > nowS,
+                        Integer.MAX_VALUE)
                 .rows()
                 .forEach(committed -> ledgers.checkAttempt(committed.getHold().getAttempt()));
         domain.getReservations().forEach((id, reservation) -> {
             if (reservation.getNeverConfirmed()) {
-                if (thorough && !reservation.getAttempt().isEmpty()) {
+                if (!reservation.getAttempt().isEmpty()) {
                     ledgers.checkAttempt(reservation.getAttempt());
                 }
                 verify(
@@ -209,7 +225,10 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId, boole
 
     private List<DomainModel> listLiveDomains() {
         return checked.model().getDomains().stream()
-                .filter(domain -> !domain.getId().equals(deadId))
+                .filter(domain -> !checked.federation()
+                        .getDomain(domain.getId())
+                        .listNodes()
+                        .isEmpty())
                 .toList();
     }
 }

@@ -44,7 +44,7 @@ final class DisruptionChecker {
         for (Outage outage : domain.getConfig().getOutagesList()) {
             // A withdrawal stays until every origin has answered.
             verify(
-                    !outage.hasWithdrawnAtS() || hasWriteOff(model),
+                    !outage.hasWithdrawnAtS() || model.hasWriteOff(),
                     "%s keeps the withdrawn %s",
                     domain.getId(),
                     outage);
@@ -72,11 +72,7 @@ final class DisruptionChecker {
     /** The resume of a dead carrier's neighbour continues the seqs after a multiple of 1,000 that follows from the time. */
     private static boolean isNextSeq(FederationModel model, long previousSeq, Event event) {
         return event.getSeq() == previousSeq + 1
-                || (hasWriteOff(model) && event.getSeq() > previousSeq && event.getSeq() % 1_000 == 1);
-    }
-
-    private static boolean hasWriteOff(FederationModel model) {
-        return model.listSurvivors().size() < model.getDomains().size();
+                || (model.hasWriteOff() && event.getSeq() > previousSeq && event.getSeq() % 1_000 == 1);
     }
 
     private static void checkCustomerFeed(FederationModel model, DomainModel domain) {

@@ -23,6 +23,7 @@ import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Overlap;
 import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.ReplacedAllocation;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.Termination;
@@ -60,7 +61,6 @@ public final class DomainModel {
     private final Set<String> admittedReservationIds = new HashSet<>();
     private final Set<String> refusedReservationIds = new HashSet<>();
     private final Map<ByteString, Hold> overlappingHolds = new HashMap<>();
-    private final Set<ByteString> heldAttempts = new HashSet<>();
     private final Set<List<Object>> refusals = new HashSet<>();
     private final List<Event> events = new ArrayList<>();
     private final Set<String> terminatedIds = new HashSet<>();
@@ -71,8 +71,39 @@ public final class DomainModel {
 
     private long decisionCount;
 
+    /** Times of the simulation: of the entry that is being applied, by attempt, and by request or group. */
+    private long entryTimeMs;
+
+    private final Map<ByteString, Long> holdTimesMs = new HashMap<>();
+    private final Map<List<String>, Long> progressTimesMs = new HashMap<>();
+
     DomainModel(String id) {
         this.id = id;
+    }
+
+    void setEntryTimeMs(long timeMs) {
+        entryTimeMs = timeMs;
+    }
+
+    long getHoldTimeMs(Hold hold) {
+        return holdTimesMs.get(hold.getAttempt());
+    }
+
+    void restartHoldTime(Hold hold, long timeMs) {
+        holdTimesMs.put(hold.getAttempt(), timeMs);
+    }
+
+    void recordProgress(Reservation request, long timeMs) {
+        progressTimesMs.put(createTransactionKey(request), timeMs);
+    }
+
+    /** Returns when {@code request} was recorded, or it or its group has last made progress. */
+    long getProgressTimeMs(Reservation request) {
+        return progressTimesMs.get(createTransactionKey(request));
+    }
+
+    private static List<String> createTransactionKey(Reservation request) {
+        return List.of(request.getGroupId(), request.getGroupId().isEmpty() ? request.getRequestId() : "");
     }
 
     /** Writes arrive in the order of their records, so each check sees the state that the leader decided on. */
@@ -156,7 +187,7 @@ public final class DomainModel {
                 id,
                 hold.getDecision().getAttempt());
         holds.put(key, hold);
-        heldAttempts.add(hold.getAttempt());
+        holdTimesMs.put(hold.getAttempt(), entryTimeMs);
         overlappingHolds.compute(hold.getAttempt(), (_, _) -> hold.getOverlapsCount() > 0 ? hold : null);
         Allocation allocation = hold.getAllocation();
         checkOverlaps(hold);
@@ -178,10 +209,26 @@ public final class DomainModel {
         }
     }
 
-    /** During an outage, {@code hold} must share all of its load on that link with replaced allocations. */
+    /** During an outage, {@code hold} may only keep the load of its own predecessor on that link, and must share all of it. */
     private void checkNoLoadDuringOutages(Hold hold) {
         List<Allocation> loads = listLoad(hold).toList();
+        Allocation allocation = hold.getAllocation();
         for (Outage outage : config.getOutagesList()) {
+            long startS = Math.max(allocation.getStartS(), outage.getStartS());
+            long endS = Math.min(allocation.getEndS(), outage.getEndS());
+            verify(
+                    outage.hasWithdrawnAtS()
+                            || startS >= endS
+                            || !allocation.getLinksList().contains(outage.getLink())
+                            || streamPredecessors(hold)
+                                    .anyMatch(own -> own.getLinksList().contains(outage.getLink())
+                                            && own.getStartS() <= startS
+                                            && endS <= own.getEndS()
+                                            && allocation.getMbps() <= own.getMbps()),
+                    "%s sells %s during %s",
+                    id,
+                    hold,
+                    outage);
             List<Allocation> linkLoads = loads.stream()
                     .filter(load ->
                             !outage.hasWithdrawnAtS() && load.getLinksList().contains(outage.getLink()))
@@ -200,6 +247,16 @@ public final class DomainModel {
                     hold,
                     outage);
         }
+    }
+
+    /** Returns the allocation that {@code hold} replaces, and any that a release splits and whose later part it is. */
+    private Stream<Allocation> streamPredecessors(Hold hold) {
+        return Stream.concat(
+                Stream.ofNullable(findReplaced(hold.getContext().getReplacedAttempt())),
+                hold.getContext().getSiblings().getReplacedAllocationsList().stream()
+                        .filter(ReplacedAllocation::getSplit)
+                        .flatMap(split -> Stream.ofNullable(findReplaced(split.getAttempt())))
+                        .filter(split -> split.getEndS() == hold.getAllocation().getEndS()));
     }
 
     /** Returns whether the hold, the release time and the credits stay as they are. */
@@ -276,6 +333,8 @@ public final class DomainModel {
                 reservations.put(id + '/' + reservation.getCustomer() + '/' + reservation.getRequestId(), reservation);
         if (previous != null) {
             Outcomes.checkSuccessor(previous, reservation);
+        } else {
+            recordProgress(reservation, entryTimeMs);
         }
         feeds.checkReservation(previous, reservation);
         if (previous == null && reservation.getRequest().getReroute()) {
@@ -483,11 +542,19 @@ public final class DomainModel {
     }
 
     boolean hasEverHeld(ByteString attemptKey) {
-        return heldAttempts.contains(attemptKey);
+        return holdTimesMs.containsKey(attemptKey);
     }
 
     boolean hasRefusalDecision(String reservationId) {
         return refusedReservationIds.contains(reservationId);
+    }
+
+    /** Requires that a change of an outage withdraws the earlier one in the same entry. */
+    void checkOutageIds() {
+        Set<String> outageIds = new HashSet<>();
+        for (Outage outage : config.getOutagesList()) {
+            verify(outage.hasWithdrawnAtS() || outageIds.add(outage.getId()), "%s has a second %s", id, outage);
+        }
     }
 
     /** Requires that the members of each group are all undecided, all refused or all decided. */

@@ -28,6 +28,7 @@ public final class FederationModel implements Observer {
     private final Map<String, DomainModel> domains = new LinkedHashMap<>();
     private final ReachabilityModel reachability = new ReachabilityModel();
     private final Set<String> writtenOffIds = new HashSet<>();
+    private final Set<String> returnedIds = new HashSet<>();
     private final Set<ByteString> abortedAttempts = new HashSet<>();
     /** By reservation ID, the attempt for which any leader has sent COMMIT or any domain has charged. */
     private final Map<String, ByteString> decidedAttempts = new HashMap<>();
@@ -52,8 +53,17 @@ public final class FederationModel implements Observer {
         writtenOffIds.add(id);
     }
 
+    /** The attempts that cross the domain stay exempt, but it counts as a survivor again. */
+    void markReturned(String id) {
+        returnedIds.add(id);
+    }
+
+    boolean hasWriteOff() {
+        return !writtenOffIds.isEmpty();
+    }
+
     boolean isWrittenOff(String id) {
-        return writtenOffIds.contains(id);
+        return writtenOffIds.contains(id) && !returnedIds.contains(id);
     }
 
     List<DomainModel> listSurvivors() {
@@ -77,8 +87,10 @@ public final class FederationModel implements Observer {
         DomainModel domain = domains.get(source.getId());
         List<Hold> earlierHolds = domain.listHolds();
         domain.feeds.setMaxClockErrorMs(source.getMaxClockErrorMs());
+        domain.setEntryTimeMs(source.getSimulationTimeMs());
         writes.forEach(write -> domain.apply(write, source.getMaxMajorityTimeMs() / 1000));
         domain.checkGroups();
+        domain.checkOutageIds();
         for (Hold hold : earlierHolds) {
             ByteString decidedKey = decidedAttempts.get(hold.getAllocation().getReservationId());
             if (hold.getAttempt().equals(decidedKey) && isHonest(Envelope.parseAttempt(decidedKey))) {
@@ -151,6 +163,10 @@ public final class FederationModel implements Observer {
         if (sender == origin) {
             reachability.recordSignal(node, attempt, signal);
         }
+        Reservation request = origin == null ? null : origin.findReservation(Envelope.getReservationId(attempt));
+        if (request != null && envelope.to().equals(origin.getId()) && isProgress(signal)) {
+            origin.recordProgress(request, node.getSimulationTimeMs());
+        }
         AttemptRecord attemptRecord = sender.findAttemptRecord(key);
         boolean justified = switch (signal.getType()) {
             // A deposed leader may vote from a hold that its successor has dropped since.
@@ -188,6 +204,14 @@ public final class FederationModel implements Observer {
             long firstMicros = votedPricesMicros.computeIfAbsent(List.of(envelope.from(), key), _ -> priceMicros);
             verify(priceMicros == firstMicros, "%s offers %s after firstMicros=%s", envelope, priceMicros, firstMicros);
         }
+    }
+
+    /** As docs/overload.md defines it for the deadline. */
+    private static boolean isProgress(Signal answer) {
+        return switch (answer.getType()) {
+            case HELD, CLEAR, BLOCKED, REFUSED, PROBE_REFUSED -> true;
+            default -> answer.getTransient();
+        };
     }
 
     /** A leader's view includes its uncommitted holds. */

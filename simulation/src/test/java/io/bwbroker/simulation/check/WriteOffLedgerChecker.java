@@ -59,12 +59,57 @@ record WriteOffLedgerChecker(FederationModel model, String deadId) {
         }
     }
 
-    /** No signal crosses the dead domain, so its sides differ if only one has seen the release, or if each has ended a running attempt. */
+    /**
+     * Checks the reservations of {@code origin} after the return of the dead domain. Each that has ended is freed and credited wherever it
+     * was charged, and each that is booked is so in every domain.
+     */
+    void checkReturn(DomainModel origin) {
+        origin.getReservations().forEach((id, reservation) -> {
+            boolean booked = reservation.getPhase() == Reservation.Phase.CONFIRMED;
+            boolean confirmed = Outcomes.isConfirmed(reservation) && !reservation.getNeverConfirmed();
+            for (DomainModel domain : model.getDomains()) {
+                int chargeCount = domain.listCharges(id).size();
+                boolean onPath = reservation.getHopsList().stream()
+                        .anyMatch(hop -> hop.getDomain().equals(domain.getId()));
+                verify(
+                        (reservation.getNeverConfirmed()
+                                        ? chargeCount <= 1
+                                        : chargeCount == (confirmed && onPath ? 1 : 0))
+                                && domain.listCredits(id).size() == (booked ? 0 : chargeCount)
+                                && domain.listAllocations(id).size() == (booked ? chargeCount : 0),
+                        "after the return, %s has charges=%s, credits=%s and allocations=%s for %s",
+                        domain.getId(),
+                        domain.listCharges(id),
+                        domain.listCredits(id),
+                        domain.listAllocations(id),
+                        reservation);
+            }
+            verify(
+                    !reservation.getNeverConfirmed()
+                            || sumNetMicros(origin, id, entry -> entry.getAmountMicros() + entry.getDownstreamMicros())
+                                    == 0,
+                    "the customer pays for %s",
+                    reservation);
+        });
+    }
+
+    /** The two sides differ if only one knows that the release has crossed (dead-19), or if each has ended a running attempt (dead-10). */
     private boolean isCreditedAlike(ByteString attemptKey, List<String> path, int deadIndex) {
         AttemptRecord before = model.getDomain(path.get(deadIndex - 1)).findAttemptRecord(attemptKey);
         AttemptRecord beyond = model.getDomain(path.get(deadIndex + 1)).findAttemptRecord(attemptKey);
         return (before != null && before.hasHold() && !before.getReleasePresumed())
+                || (before != null && hasPresumedTheTiers(before, path.subList(deadIndex + 1, path.size())))
                 || (isWrittenOffWhole(before) && isWrittenOffWhole(beyond));
+    }
+
+    /** A domain that has received the release over 60 s late before the write-off has taken its own time. */
+    private boolean hasPresumedTheTiers(AttemptRecord before, List<String> beyondIds) {
+        return before.hasHold()
+                && before.getDisruptionsCount() == 0
+                && beyondIds.stream()
+                        .map(id -> model.getDomain(id)
+                                .findAttemptRecord(before.getHold().getAttempt()))
+                        .allMatch(beyond -> beyond.getReleasedAtS() == before.getReleasedAtS());
     }
 
     private boolean isWrittenOffWhole(AttemptRecord attemptRecord) {

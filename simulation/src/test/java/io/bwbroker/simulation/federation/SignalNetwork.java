@@ -18,9 +18,6 @@ import java.util.function.UnaryOperator;
 public final class SignalNetwork {
     private record Direction(String from, String to) {}
 
-    /** A long delay is a fault, so such signals stop arriving this long after the federation is healed. */
-    private static final long LATE_ARRIVAL_PERIOD_US = 3_000_000;
-
     private final Federation federation;
     private final Scheduler scheduler;
     private final Set<Direction> cuts = new HashSet<>();
@@ -30,7 +27,6 @@ public final class SignalNetwork {
     private final Map<String, Long> busyUntilUsByDomain = new HashMap<>();
     private long processingTimeUs;
     private boolean sessionUpdateScheduled;
-    private long lastLateArrivalUs = Long.MAX_VALUE;
 
     SignalNetwork(Federation federation) {
         this.federation = federation;
@@ -66,7 +62,6 @@ public final class SignalNetwork {
 
     void heal() {
         cuts.clear();
-        lastLateArrivalUs = Math.min(lastLateArrivalUs, scheduler.getTimeUs() + LATE_ARRIVAL_PERIOD_US);
         scheduleSessionUpdate();
     }
 
@@ -89,11 +84,7 @@ public final class SignalNetwork {
                     ? scheduler.drawDurationUs(10_000, 10_000_000)
                     : conditions.addJitter(conditions.hopDelayUs(), scheduler);
             if (!scheduler.drawBoolean(conditions.lossProbability())) {
-                scheduler.schedule(delayUs, () -> {
-                    if (!late || scheduler.getTimeUs() <= lastLateArrivalUs) {
-                        deliverInTurn(envelope);
-                    }
-                });
+                scheduler.schedule(delayUs, () -> deliverInTurn(envelope));
             }
         } while (scheduler.drawBoolean(conditions.duplicationProbability()));
     }

@@ -93,6 +93,10 @@ public final class SimulatedDomain {
     }
 
     /** Returns the largest offset, in either direction, that the clock of any node has had. */
+    public long getSimulationTimeMs() {
+        return federation.getScheduler().getTimeMs();
+    }
+
     public long getMaxClockErrorMs() {
         return maxClockErrorMs;
     }

@@ -17,16 +17,13 @@ import java.util.function.Function;
 
 /** One seed: a random federation under random calls and faults, then healed. It throws on a violated invariant. */
 final class RandomRun {
-    /** The runs with a dead carrier that also check the survivors' ledgers, hold ages, retries, events and replicas. */
-    private static final long THOROUGH_SEED_COUNT = Long.getLong("simulation.thoroughSeedCount", 100);
-
     private RandomRun() {}
 
     static CheckedFederation run(long seed, Function<SimulatedDomain, ReplicationGroup> groupFactory) {
         return run(seed, groupFactory, false);
     }
 
-    /** With {@code stopsCarrier}, one domain stops for good during the last bursts, and is written off at the end. */
+    /** With {@code stopsCarrier}, one domain stops during the last bursts, is written off at the end, and then returns. */
     static CheckedFederation run(
             long seed, Function<SimulatedDomain, ReplicationGroup> groupFactory, boolean stopsCarrier) {
         return run(seed, groupFactory, stopsCarrier, /* changesFeeds= */ false);
@@ -84,21 +81,16 @@ final class RandomRun {
         if (stopsCarrier) {
             federation.heal();
             faults.stopDomainForGood(deadId);
-            DeadCarrierChecker checker =
-                    new DeadCarrierChecker(checked, deadId, seed >= 0 && seed < THOROUGH_SEED_COUNT);
+            DeadCarrierChecker checker = new DeadCarrierChecker(checked, deadId);
             checker.checkProgressAndWriteOff();
-            if (checker.thorough()) {
-                workload.checkRetriesAreFinal(Set.of(deadId));
-                checker.checkSurvivors();
-            }
+            workload.checkRetriesAreFinal(Set.of(deadId));
+            checker.checkSurvivors();
+            checker.checkReturn();
+            workload.checkRetriesAreFinal(Set.of());
             return checked;
         }
-        if (seed % 5 < 2) {
-            // The holds of a reroute begin only when its notice has arrived.
-            federation.heal();
-            scheduler.runForMs(CheckedFederation.HOLD_RELEASE_TIMEOUT_MS);
-        }
-        checked.healAndCheckProgress();
+        // A reroute begins only when its notice has arrived.
+        checked.healAndCheckProgress((seed % 5 < 2 ? 2 : 1) * CheckedFederation.HOLD_RELEASE_TIMEOUT_MS);
         workload.checkRetriesAreFinal(Set.of());
         feedWorkload.repeatRevisions();
         checked.healAndCheckProgress();

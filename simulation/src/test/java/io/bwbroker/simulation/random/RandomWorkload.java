@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Link;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.Outage;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Customers and operators that make random calls, repeat them and abandon them. */
 final class RandomWorkload {
@@ -223,25 +225,56 @@ final class RandomWorkload {
         }
     }
 
-    /** Repeats every setup in the healed federation, and requires a final answer that is no timeout for new ones. */
+    /** Repeats every setup and group in the healed federation, and requires a final answer that is no timeout for new ones. */
     void checkRetriesAreFinal(Set<String> deadIds) {
         for (Setup setup : setups) {
-            if (deadIds.contains(setup.originId)) {
-                continue;
-            }
-            ClientCall<Reservation> call =
-                    client.reserve(federation.getDomain(setup.originId).getLeader(), setup.requestId, setup.request);
-            verify(scheduler.runUntil(call::isAnswered, 6_000), "the retry of %s got no answer", setup);
-            boolean isFinal = switch (call.getReply()) {
-                case Reply.Success<Reservation>(Reservation reservation) -> !Outcomes.isPending(reservation);
-                case Reply.Failure<Reservation> failure ->
-                    switch (failure.kind()) {
-                        case OVERLOADED, UNAVAILABLE, NOT_LEADER -> false;
-                        default -> true;
-                    };
-            };
-            verify(isFinal, "the retry of %s got %s", setup, call.getReply());
+            checkRetryIsFinal(
+                    setup.originId,
+                    setup.requestId,
+                    deadIds,
+                    node -> client.reserve(node, setup.requestId, setup.request),
+                    List::of);
         }
+        for (GroupCall group : groups) {
+            checkRetryIsFinal(
+                    group.originId,
+                    group.requests.keySet().iterator().next(),
+                    deadIds,
+                    node -> client.reserveGroup(node, group.groupId, group.requests),
+                    GroupStatus::getReservationsList);
+        }
+    }
+
+    /** A request that was never recorded is new. Beside a dead carrier it may negotiate for a minute. */
+    private <T> void checkRetryIsFinal(
+            String originId,
+            String requestId,
+            Set<String> deadIds,
+            Function<SimulatedNode, ClientCall<T>> startCall,
+            Function<T, List<Reservation>> listReservations) {
+        if (deadIds.contains(originId)) {
+            return;
+        }
+        String id = CheckedClient.getReservationId(originId, requestId);
+        int callCount = !deadIds.isEmpty() && model.getDomain(originId).findReservation(id) == null ? 13 : 1;
+        ClientCall<T> call;
+        do {
+            call = startCall.apply(federation.getDomain(originId).getLeader());
+            verify(scheduler.runUntil(call::isAnswered, 6_000), "the retry of %s got no answer", id);
+        } while (--callCount > 0 && !isFinal(call.getReply(), listReservations));
+        verify(isFinal(call.getReply(), listReservations), "the retry of %s got %s", id, call.getReply());
+    }
+
+    private static <T> boolean isFinal(Reply<T> reply, Function<T, List<Reservation>> listReservations) {
+        return switch (reply) {
+            case Reply.Success<T>(T value) ->
+                listReservations.apply(value).stream().noneMatch(Outcomes::isPending);
+            case Reply.Failure<T> failure ->
+                switch (failure.kind()) {
+                    case OVERLOADED, UNAVAILABLE, NOT_LEADER -> false;
+                    default -> true;
+                };
+        };
     }
 
     void startSetup(String originId, ReservationRequest request) {

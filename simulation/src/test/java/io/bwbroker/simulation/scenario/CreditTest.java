@@ -128,6 +128,23 @@ class CreditTest {
         }
     }
 
+    @Test
+    void supersededReservationKeepsAnOutageThatIsWithdrawnBeforeItsRelease() {
+        scenario.reserve("old", scenario.createRequest(-300));
+        base.stop("d1");
+        scenario.declareOutage("d3", "cut", "l2", scenario.getNowS() - 120, scenario.getNowS() + 3_600);
+        base.runForMs(2_000);
+        scenario.reserve("new", createReplacement("old").setPath(WriteOffScenario.BYPASS_PATH));
+        base.runForMs(5_000);
+        scenario.withdrawOutage("d3", "cut");
+        base.runForMs(5_000);
+
+        scenario.restart("d1");
+
+        assertThat(scenario.getReservation("old").getDisruptionsCount()).isOne();
+        assertThat(scenario.getNetMicros("d1", "old")).isCloseTo(scenario.computeUsageMicros("d1", 180), within(1L));
+    }
+
     /** money-29: d1 cannot tell this from a replacement whose {@code COMMIT} was delayed. */
     @Test
     void expectedFailureClaimedReplacementOnAnotherPathBackdatesARefund() {
@@ -670,14 +687,15 @@ class CreditTest {
                 .isEqualTo(scenario.getReservation("feed").getReleasedAtS());
     }
 
-    @Test
-    void revisionThatIsContinuedAfterTheEndOfAPartAddsNoCostForIt() {
+    @ParameterizedTest
+    @ValueSource(longs = {10_000, 100_000})
+    void revisionThatIsContinuedAfterTheEndOfAPartAddsNoCostForIt(long downtimeMs) {
         scenario.reserve("feed", scenario.createRequest(-600).setDurationS(605));
         reviseFeed("extra", FeedRevision.newBuilder().setExtendS(3_600));
         base.dropSignals("d1", "d0", Signal.Type.HELD);
         reviseFeed("lower", FeedRevision.newBuilder().setMbps(1_800));
         base.stop("d0");
-        base.runForMs(10_000);
+        base.runForMs(downtimeMs);
         base.deliverAllSignals();
 
         scenario.restart("d0");
@@ -685,6 +703,7 @@ class CreditTest {
         GroupStatus status =
                 reviseFeed("lower", FeedRevision.newBuilder().setMbps(1_800)).getValue();
         Reservation ended = status.getReservations(0);
+        assertThat(ended.getRefusal().getRule()).isEmpty();
         assertThat(ended.getEndS()).isLessThan(ended.getArrivalMs() / 1000);
         assertThat(scenario.getReservation("feed").getHopsList().stream()
                         .mapToLong(Hop::getCreditMicros)

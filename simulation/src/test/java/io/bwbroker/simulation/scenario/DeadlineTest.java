@@ -30,6 +30,18 @@ class DeadlineTest {
         assertRefusedAtTheDeadline(Refusal.Reason.UNREACHABLE);
     }
 
+    @Test
+    void answersPendingAfterFiveSeconds() {
+        scenario.dropTypes(Signal.Type.COMMIT);
+        long startUs = scenario.federation.getScheduler().getTimeUs();
+        ClientCall<Reservation> call = scenario.reserve("r", 1);
+
+        scenario.federation.getScheduler().runUntil(call::isAnswered, 6_000);
+
+        assertThat(call.getValue().getPhase()).isEqualTo(Reservation.Phase.COMMITTING);
+        assertThat((call.getReplyTimeUs() - startUs) / 1000).isBetween(5_000L, 5_110L);
+    }
+
     private void assertRefusedAtTheDeadline(Refusal.Reason expectedReason) {
         ClientCall<Reservation> call = scenario.reserve("r", 1);
         scenario.runForMs(3_700);

@@ -4,8 +4,12 @@ import static io.bwbroker.simulation.scenario.FeedScenario.START_S;
 import static io.bwbroker.simulation.scenario.FeedScenario.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.proto.Event;
+import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Signal;
+import io.bwbroker.simulation.federation.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,6 +36,33 @@ class OutageChangeTest {
         assertThat(feeds.listEvents(Event.Type.RESTORED)).isEmpty();
         feeds.repairLink("a");
         assertThat(feeds.listEvents(Event.Type.RESTORED)).hasSize(1);
+    }
+
+    /** A document fills the open entry, so that for some size the new outage is the record that completes it. */
+    @Test
+    void changeOfAnOutageIsOneLogEntry() {
+        feeds.startOutage("a", START_S, START_S + 600);
+        SimulatedNode leader = feeds.scenario.getLeader("a");
+        for (int freeBytes = 10; freeBytes <= 200; freeBytes += 10) {
+            feeds.scenario.runForMs(100);
+            ByteString content = ByteString.copyFrom(new byte[Limits.MAX_DOCUMENT_BYTES - freeBytes]);
+            Outage outage = Outage.newBuilder()
+                    .setId("cut")
+                    .setLink("a")
+                    .setStartS(START_S)
+                    .setEndS(START_S + freeBytes)
+                    .build();
+            leader.execute(() -> {
+                leader.getBroker().storeDocument("padding", content, _ -> {});
+                leader.getBroker().putOutage("operator", outage, _ -> {});
+            });
+        }
+        feeds.scenario.runForMs(100);
+
+        // DomainModel.checkOutageIds has seen the state after each entry.
+        assertThat(leader.getBroker().getLocalView().getConfig().getOutagesList())
+                .extracting(Outage::getEndS)
+                .containsExactly(START_S + 200);
     }
 
     @Test

@@ -128,6 +128,38 @@ class RemovalTest {
         assertThat(removeFirstLink(chain)).isInstanceOf(Reply.Success.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withdrawnOutageBlocksRemovalOnlyIfItIsOwed(boolean precedesBooking) {
+        WriteOffScenario chain = new WriteOffScenario();
+        Runnable declareAndWithdraw = () -> {
+            chain.declareOutage("d1", "cut", "l0", chain.getNowS(), chain.getNowS() + 3_600);
+            chain.base.runForMs(2_000);
+            chain.withdrawOutage("d1", "cut");
+            chain.base.runForMs(2_000);
+        };
+        if (precedesBooking) {
+            declareAndWithdraw.run();
+        }
+        chain.reserve(
+                "r",
+                Scenario.createRequest("d0", "d1", 1_000).toBuilder()
+                        .setStartS(chain.getNowS() - 10)
+                        .setDurationS(20));
+        if (!precedesBooking) {
+            declareAndWithdraw.run();
+        }
+        chain.base.stop("d0");
+        chain.base.runForMs(20_000);
+
+        if (!precedesBooking) {
+            expectConflict(removeFirstLink(chain), "1 uncredited outages");
+            chain.restart("d0");
+            assertThat(chain.listCredits("d1", "r")).hasSize(1);
+        }
+        assertThat(removeFirstLink(chain)).isInstanceOf(Reply.Success.class);
+    }
+
     @Test
     void relayedOutageNoticeOfAWrittenOffOriginDoesNotBlockRemoval() {
         WriteOffScenario chain = startRelayedNotice();

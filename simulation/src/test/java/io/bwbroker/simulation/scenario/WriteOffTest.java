@@ -93,6 +93,69 @@ class WriteOffTest {
         }
     }
 
+    /** {@code writerId} sends {@code COMMIT}, and a failover loses its own commit. */
+    @ParameterizedTest
+    @CsvSource({"d0, d1, false", "d1, d2, false", "d2, d3, false", "d0, d1, true", "d2, d3, true"})
+    void returningCarrierCreditsItsCommitOfAWrittenOffHold(String writerId, String deadId, boolean changesLeader) {
+        base.federation.getNetwork().setInterceptor(envelope -> {
+            if (envelope.matches(writerId, deadId, Signal.Type.COMMIT)) {
+                base.federation.getScheduler().schedule(0, () -> base.stop(writerId));
+            }
+            return false;
+        });
+        scenario.startRequest("feed", scenario.createRequest(0));
+        base.federation
+                .getNetwork()
+                .setInterceptor(envelope -> envelope.signal().getType() == Signal.Type.COMMIT);
+        base.stop(deadId);
+        scenario.restart(writerId);
+        assertThat(scenario.getHistory(writerId).listHolds()).hasSize(1);
+        scenario.writeOff(writerId, deadId);
+        base.runForMs(5_000);
+        if (changesLeader) {
+            base.getGroup(writerId).electLeader(0);
+            base.runForMs(5_000);
+        }
+
+        scenario.restart(deadId);
+
+        assertThat(scenario.getReservation("feed").getNeverConfirmed()).isTrue();
+        assertThat(scenario.listCredits(deadId, "feed")).hasSize(1);
+        assertThat(CHAIN)
+                .allSatisfy(id -> assertThat(scenario.getNetMicros(id, "feed")).isZero());
+        List<Envelope> signals = new ArrayList<>();
+        base.federation.getNetwork().setInterceptor(envelope -> !signals.add(envelope));
+        base.getGroup(writerId).electLeader(0);
+        base.runForMs(5_000);
+        assertThat(signals).isEmpty();
+    }
+
+    @Test
+    void releaseOfADeliveredReservationIsNoTermination() {
+        scenario.reserve("feed", scenario.createRequest(0).setDurationS(5));
+        base.runForMs(10_000);
+        base.stop("d2");
+        scenario.writeOff("d1", "d2");
+
+        Reservation released = scenario.startRelease("feed").getValue();
+
+        assertThat(released.getPhase()).isEqualTo(Phase.RELEASED);
+        assertThat(released.getDisruptionsList()).isEmpty();
+    }
+
+    @Test
+    void restartedLastDomainKeepsNoHoldForItsOtherNeighbour() {
+        base.dropSignals("d0", "d1", Signal.Type.HOLD);
+        scenario.startRequest("feed", Scenario.createRequest("d0", "d1", 1_000).toBuilder());
+        List.of("d2", "d1", "d0").forEach(base::stop);
+        base.start("d1", "d0");
+        base.deliverAllSignals();
+
+        base.runForMs(10_000);
+
+        assertThat(scenario.getHistory("d0").listHolds()).isEmpty();
+    }
+
     @Test
     void returningCarrierWritesThePresumedCredit() {
         scenario.reserve("feed", scenario.createRequest(0));
@@ -305,6 +368,28 @@ class WriteOffTest {
         assertCreditsEqualLedgers("feed", CHAIN);
         assertThat(Reservations.sumCreditsMicros(scenario.getReservation("feed")))
                 .isZero();
+    }
+
+    @Test
+    void releaseThatHasCrossedTheDeadCarrierKeepsItsTime() {
+        FederationSpec spec = WriteOffScenario.createSpec();
+        CHAIN.forEach(id -> spec.editTerms(id).clearRefundTiers());
+        WriteOffScenario refunding = new WriteOffScenario(spec);
+        refunding.reserve("feed", refunding.createRequest(-600));
+        refunding.base.dropSignals("d2", "d3", Signal.Type.RELEASE);
+        refunding.startRelease("feed");
+        refunding.base.stop("d1");
+        refunding.base.runForMs(120_000);
+        refunding.base.deliverAllSignals();
+
+        refunding.writeOff("d0", "d1");
+        refunding.writeOff("d2", "d1");
+
+        Reservation feed = refunding.getReservation("feed");
+        assertThat(refunding.listCredits("d3", "feed"))
+                .singleElement()
+                .returns(feed.getHops(3).getCreditMicros(), LedgerEntry::getAmountMicros)
+                .returns(feed.getAttempt(), LedgerEntry::getDisruptedAttempt);
     }
 
     @Test

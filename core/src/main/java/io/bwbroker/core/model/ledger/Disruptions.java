@@ -29,7 +29,7 @@ public final class Disruptions {
     public static final int MAX_OUTAGE_COUNT = 64;
 
     /** Every domain credits the time of an outage, so one carrier may not date it back further than this. */
-    private static final long MAX_BACKDATING_S = 86_400;
+    public static final long MAX_BACKDATING_S = 86_400;
 
     private Disruptions() {}
 
@@ -50,6 +50,11 @@ public final class Disruptions {
 
     public static boolean isWriteOff(Disruption disruption) {
         return !disruption.getWrittenOffDomain().isEmpty();
+    }
+
+    /** Returns whether {@code disruption} is a write-off that leaves all time before {@code endS} as it is. */
+    public static boolean isWriteOffAfter(Disruption disruption, long endS) {
+        return isWriteOff(disruption) && disruption.getStartS() >= endS;
     }
 
     /** Returns whether {@code disruption} gives up the next domain of {@code attempt}, so that no {@code COMMITTED} can follow. */
