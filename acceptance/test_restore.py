@@ -59,6 +59,22 @@ class RestoreTest(ClusterTestCase):
         self.run_carrier_command("b", "resume")
         self.assert_recovered(reservations)
 
+    def test_restore_rejects_clock_before_last_restore(self):
+        backup_file = self.cluster.work_directory / "c"
+        self.run_carrier_command("c", "backup", backup_file)
+        self.restore_domain("c")
+        self.run_carrier_command("c", "resume")
+        (term_file,) = self.cluster.work_directory.glob("**/c/restore-term")
+        term_file.write_text(f"{int(term_file.read_text()) + 86_400}\n")
+        signal_nodes(self.cluster.list_nodes("c"), SIGKILL)
+        try:
+            output = self.run_carrier_command("c", "restore", backup_file, "--replace-data", expected_code=2)
+        finally:
+            term_file.unlink()
+            start_processes(self.cluster.list_nodes("c"))
+        self.assertIn("precedes the last restore", output)
+        self.assert_confirmed(mbps=1)
+
     def test_restored_origin_repeats_its_outcomes(self):
         self.run_carrier_command("a", "backup", self.cluster.work_directory / "a")
         reservations = self.book_two_feeds()

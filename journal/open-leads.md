@@ -12,7 +12,6 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 | Operations | No alert covers an isolated follower. The systemd unit has never run under systemd. |
 | Holds | `chaos rolled-back-disk-worst-case` once kept holds for 13.5 s, with a clean audit, at a load average of 70 to 90 on 32 cores. That resembles replica-8, but the cause was not traced. |
 | Upgrades | The repair of a feed that `adc90eb` has migrated splits off a rebooking, which changes that feed's ID. |
-| Restores | Neighbours keep deposits without a quota. |
 | Checks | `ChangeFaultTest` once had a reservation `releasing` after its replacement's 201, at a load average of 100. |
 | Checks | A model reviewer judged these looser than before. `audit` skips the links of every past route, and accepts records of a customer without a token. |
 | Commands | `10:30pm-03:00` is read as a time with an offset, as in `adc90eb`, although it can be a range. |

@@ -9,5 +9,10 @@
 **Left.** A restore on a machine without any of those files still depends on its clock. A repeated term is then what every rollback causes: attempt IDs still differ, because their sequence comes from the
 domain's time, and a hold of a later term is traced and aborted. Comparing the term with the neighbours' records would not help, since a rolled-back domain must serve with a lower one.
 
-**Test.** `RestorePositionTest.slowClockRepeatsNoKnownTermOrOffset`. `known-bugs/core/slow_clock_repeats_term.py` shows the remainder. Its second restore has only the backup and the clock,
-so with the clock of the first it must choose the same term. A fix needs another input, such as a term that the operator passes.
+**Second fix.** A restore writes its term to `restore-term` in the carrier's directory, which every restore needs. A later one without the progress files rejects a clock that would give a lower term.
+Continuing just above the recorded term would not be safe, because the domain has held elections since.
+
+**No fix is possible** if the machine has no progress file, and the clock gives a term that the domain has used: with a copy of the directory from before the last restore, or with a clock that shows the seconds just after that restore.
+The command then has the same backup, directory and clock as a restore after which that term is unused, and no neighbour can be asked while the nodes are stopped. It cannot act differently in the two cases.
+
+**Tests.** `RestorePositionTest.slowClockRepeatsNoKnownTermOrOffset`, and `test_restore_rejects_clock_before_last_restore` in `acceptance/test_restore.py`. `known-bugs/core/slow_clock_repeats_term.py` shows the remainder.

@@ -7,12 +7,15 @@ but b never gets it. After a second restore from the same backup, without c, tha
 
 **Cause.** A transfer continues after the neighbour's highest chunk ID, and `DepositKeeper` stores no lower one.
 
-**Open.** No fix was written, because it changes the stored rows of the deposits and there was no time to test that. A backup after each recovery avoids the loss.
-
 | Option | Verdict |
 | --- | --- |
 | Send nothing new until the recovery ends | After `--force` beside a dead neighbour, nothing would be deposited. |
-| Send each adopted chunk at once | A failover, or a neighbour that is down, keeps the gap. |
-| The acknowledgement counts the stored chunks, and a lower count starts a second transfer from 0 | It should work. It needs a count in the header and in the neighbour's last-chunk row. |
+| Send each adopted chunk at once, or deposit it again under a new ID | A second restore before the first recovery has ended adopts the chunks in order, and does not see the gap. |
+| Count the chunks on both sides | Existing stores have no count, and a follower on an earlier release would derive none. |
+| Ask for the last chunk of each leadership | Chosen. It needs no stored state, and also repairs existing gaps. |
 
-**Test.** `known-bugs/core/lagging_neighbour_misses_deposit.py`.
+**Fix.** `DepositBackfill` runs in each session of a domain that has ever lost data, and after each adopted chunk. The chunks of a leadership have consecutive IDs and are stored in order, so one question per range finds every gap.
+
+**Cost.** One background round trip for each leadership that has deposited. No answer waits for it. A neighbour on `af8462bf` keeps its gap until it is upgraded.
+
+**Test.** `DepositTest.laggingNeighbourGetsTheRecoveredDeposits`.

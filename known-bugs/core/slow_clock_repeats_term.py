@@ -1,8 +1,8 @@
-"""A second restore uses a Raft term again if its machine has a slow clock and none of the nodes' progress files.
+"""A second restore uses a Raft term again if its machine has a slow clock, no progress file and an old carrier's directory.
 
 Steps:
 1. Back a up, restore it, and read its term.
-2. Delete the progress file, as on a new machine. --control keeps it.
+2. Delete the progress file and `restore-term`, as on a new machine with an old copy. --control keeps them.
 3. Restore the same backup with a clock that shows the time of the backup. A preloaded library sets it, so this needs gcc.
 
 Expected: the second restore has a higher term.
@@ -50,6 +50,8 @@ def check_terms(is_control):
         federation.kill_nodes([node])
         if not is_control:
             Path(node["pid_file"] + ".seal").unlink()
+            (term_file,) = federation.directory.rglob("restore-term")
+            term_file.unlink()
         with mock.patch.dict(os.environ, LD_PRELOAD=str(library_file)):
             federation.restore_domain("a", backup_file, starts=False)
         federation.start_nodes([node])

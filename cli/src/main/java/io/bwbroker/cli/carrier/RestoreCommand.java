@@ -1,5 +1,6 @@
 package io.bwbroker.cli.carrier;
 
+import com.google.common.primitives.Longs;
 import io.bwbroker.cli.support.ClusterManifest.Domain;
 import io.bwbroker.cli.support.ClusterManifest.Node;
 import io.bwbroker.cli.support.CommandException;
@@ -76,6 +77,7 @@ final class RestoreCommand implements Callable<Integer> {
             new RestoredTokens(carrier, backup, now)
                     .updateTokens(nodes.getFirst().bootstrapFile());
             backup.suspendAdmission(!keepsAdmitting);
+            Files.writeString(carrier.getFiles().getRestoreTermFile(), position.term() + "\n");
             // All old state goes first, so that an interrupted restore never leaves both kinds.
             for (Path dataDirectory : usedDirectories) {
                 archiveState(dataDirectory);
@@ -119,11 +121,21 @@ final class RestoreCommand implements Callable<Integer> {
                                 + domain.id() + " with the nodes " + nodeIds));
     }
 
-    private static LogPosition computePosition(Backup backup, List<NodeConfig> nodes, Instant now) throws IOException {
+    private LogPosition computePosition(Backup backup, List<NodeConfig> nodes, Instant now) throws IOException {
         LogPosition highestUsed = OfflineReplica.readHighestPosition(
                 nodes.stream().map(NodeConfig::resolveProgressFile).toList());
+        Path termFile = carrier.getFiles().getRestoreTermFile();
+        Long previousTerm = Files.exists(termFile)
+                ? Longs.tryParse(Files.readString(termFile).strip())
+                : null;
         try {
-            return RestorePosition.computePosition(backup.getHeader(), highestUsed, now);
+            LogPosition position = RestorePosition.computePosition(backup.getHeader(), highestUsed, now);
+            if (previousTerm != null && position.term() < previousTerm) {
+                throw new CommandException(
+                        "the clock shows " + now + ", which precedes the last restore; correct the clock, or delete "
+                                + termFile + " if that restore had a wrong one");
+            }
+            return position;
         } catch (IllegalStateException failure) {
             throw new CommandException(String.valueOf(failure.getMessage()), failure);
         }

@@ -26,6 +26,9 @@ public final class Limits {
     /** The rule of the tombstone that replaces a written-off hold. */
     public static final String WRITE_OFF_RULE = "written_off";
 
+/** The rule with which the last domain reports an attempt of the same request that the origin has lost. */
+public static final String LOST_ATTEMPT_RULE = "lost_attempt";
+
     public static final int MAX_REFUND_TIERS = 16;
     public static final int MAX_DETAIL_LENGTH = 512;
     public static final int MAX_DOCUMENT_BYTES = 256 << 10;

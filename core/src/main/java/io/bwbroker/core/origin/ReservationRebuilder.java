@@ -35,13 +35,19 @@ public record ReservationRebuilder(Coordinator coordinator) {
         String requestId = local.attempt().getRequestId();
         Reservation reservation = findReservation(local, requestId);
         return (reservation == null || reservation.getPhase() == Reservation.Phase.UNDECIDED)
-                && coordinator.findOperation(createKey(local, requestId)) == null;
+                && !coordinator.isInProgress(createKey(local, requestId));
     }
 
-    /** Returns why the reservation cannot be written yet, or null. A backup needs its primary only if {@code awaitsPrimary}. */
+    /** Returns whether the request of {@code local} has been confirmed with another attempt. */
+public boolean isConfirmedAgain(LocalAttempt local) {
+Reservation reservation = findReservation(local, local.attempt().getRequestId());
+return reservation != null && Reservations.wasConfirmed(reservation) && !reservation.getAttempt().equals(local.key());
+}
+
+/** Returns why the reservation cannot be written yet, or null. A backup needs its primary only if {@code awaitsPrimary}. */
     public @Nullable String findConflict(
             LocalAttempt local, CommitReceipt receipt, boolean awaitsPrimary, boolean toleratesMissing) {
-        if (coordinator.findOperation(createKey(local, local.attempt().getRequestId())) != null) {
+        if (coordinator.isInProgress(createKey(local, local.attempt().getRequestId()))) {
             return "its request is in progress";
         }
         ReservationRequest request = receipt.getReservation().getRequest();
@@ -68,6 +74,7 @@ public record ReservationRebuilder(Coordinator coordinator) {
     public LogRecord.Builder createRecord(
             LocalAttempt local, CommitReceipt receipt, AttemptRecord attemptRecord, ReleaseReceipt release) {
         Reservation reservation = findReservation(local, local.attempt().getRequestId());
+coordinator.removeIfAwaitingLostAttempt(createKey(local, local.attempt().getRequestId()));
         if (reservation == null
                 || reservation.getPhase() == Reservation.Phase.UNDECIDED
                 || (reservation.getPhase() == Reservation.Phase.REFUSED

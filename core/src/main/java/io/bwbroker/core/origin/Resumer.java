@@ -1,5 +1,6 @@
 package io.bwbroker.core.origin;
 
+import io.bwbroker.core.state.RecoveryStates;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.feed.Reservations;
@@ -46,6 +47,9 @@ final class Resumer {
     /** Unless {@code newAdmitting}, only the holds of undecided requests are resolved, and no new attempt starts. */
     void resumeAll(boolean newAdmitting, Predicate<Reservation> mayBeRecovered) {
         admitting = newAdmitting;
+if (!RecoveryStates.hasPendingScans(coordinator.getState().getHeaderView().getRecovery())) {
+coordinator.getState().getOpenReservations().forEach(open -> coordinator.removeIfAwaitingLostAttempt(Reservations.createKey(open)));
+}
         Map<ByteString, LocalAttempt> attemptsByKey = new HashMap<>();
         for (LocalAttempt local : coordinator.getParticipant().listOwnAttempts()) {
             attemptsByKey.put(

@@ -1,5 +1,9 @@
 package io.bwbroker.core.origin;
 
+import io.bwbroker.core.signalling.SignalValidator;
+import io.bwbroker.core.state.RecoveryStates;
+import io.bwbroker.proto.StateHeaderOrBuilder;
+import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.signalling.ReceiptSealer;
@@ -91,7 +95,9 @@ abstract class Setup extends Negotiation {
         switch (signal.getType()) {
             case BLOCKED -> onRefusal(signal.getRefusal(), false);
             case REFUSED, PROBE_REFUSED -> onRefusal(signal.getRefusal(), true);
-            case UNREACHABLE -> onUnreachable(signal.getRefusal());
+            case UNREACHABLE -> {
+if (coordinator.reportsLostAttempt(signal.getRefusal())) { refuseRequest(signal.getRefusal(), true); } else { onUnreachable(signal.getRefusal()); }
+}
             case CLEAR -> onProbeAnswer(signal);
             case BUSY -> {
                 if (hold != null && hold.local.key().equals(signal.getAttempt())) {
@@ -203,8 +209,17 @@ abstract class Setup extends Negotiation {
                     true);
             return;
         }
-        hold = new OpenSignal(coordinator, local, Signal.Type.HOLD);
-    }
+        hold = new OpenSignal(coordinator, addLossTime(local), Signal.Type.HOLD); }
+
+/** After a forced resume, the request may be the retry of one that only a pending neighbour can return. */
+private LocalAttempt addLossTime(LocalAttempt local) {
+StateHeaderOrBuilder header = coordinator.getState().getHeaderView();
+if (!RecoveryStates.hasPendingScans(header.getRecovery()) || local.isLast() || reservation.getRequest().getReroute()) {
+return local;
+}
+AttemptContext context = local.context().toBuilder().setLossTimeMs(header.getIncarnation()).build();
+return context.getSerializedSize() <= SignalValidator.MAX_CONTEXT_BYTES ? local.withContext(context) : local;
+}
 
     private void abortHold() {
         if (hold != null) {

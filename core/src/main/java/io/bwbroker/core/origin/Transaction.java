@@ -148,6 +148,7 @@ final class Transaction {
     private Runnable abortAction = () -> {};
 
     private boolean inherited;
+private boolean awaitsLostAttempt;
     private int committedCount;
     /** By attempt. Created on first use, because a plain setup has none. */
     private @Nullable Multimap<ByteString, Disruption> deferredOutages;
@@ -196,14 +197,19 @@ final class Transaction {
 
     /** Rule 8: an earlier leader may have sent {@code COMMIT} for an inherited attempt. */
     boolean canBeRefused() {
-        return !isDecided() && members.getFirst().signal == null;
+        return !isDecided() && !awaitsLostAttempt && members.getFirst().signal == null;
     }
 
     boolean awaitsInheritedVote() {
         return !isDecided() && !canBeRefused();
     }
 
-    boolean isDecided() {
+    /** Returns whether the negotiation has ended without an outcome, because the last domain has an attempt that this origin has lost. */
+boolean awaitsLostAttempt() {
+return awaitsLostAttempt;
+}
+
+boolean isDecided() {
         return members.getFirst().reservation.getPhase() != Phase.UNDECIDED;
     }
 
@@ -536,6 +542,12 @@ final class Transaction {
     /** Rule 7: the refusal is durable before the client sees it. {@code byOrigin} means that no domain has recorded it. */
     void refuse(Member cause, Reservation refused, boolean byOrigin) {
         abortAction.run();
+awaitsLostAttempt = coordinator.reportsLostAttempt(refused.getRefusal());
+if (awaitsLostAttempt) {
+abortAction = () -> {};
+if (permit != null) { permit.release(); }
+return;
+}
         log.appendAtomically(() -> {
                     for (Member member : members) {
                         member.reservation = member == cause

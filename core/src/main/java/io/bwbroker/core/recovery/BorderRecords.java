@@ -122,7 +122,8 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                 || signed.getPartsMac() != record.getOffers(0).getPartsMac()) {
             return null;
         }
-        CommitReceipt.Builder content = CommitReceipt.newBuilder().setOffer(offer);
+        CommitReceipt.Builder content =
+                CommitReceipt.newBuilder().setOffer(offer).setLacksContext(record.getLacksContext());
         if (record.hasContext()) {
             content.setUnverifiedContext(
                     record.getContext().toBuilder().clearSiblings().clearOriginReceipt());

@@ -90,6 +90,11 @@ final class DeferredRecords {
     private boolean changed = true;
 
     private boolean settled;
+
+    /** As {@code changed}, but ignores the pages of the scans, which may keep arriving. */
+    private boolean unblocked = true;
+
+    private boolean drained;
     private long deferredCount;
 
     DeferredRecords(
@@ -169,6 +174,18 @@ final class DeferredRecords {
                 .addAllBlockedLinks(summary.blockedLinks.values());
     }
 
+    /** Returns whether a whole pass since {@link #markUnblocked} has adopted nothing. */
+    boolean isDrained() {
+        return drained || isEmpty();
+    }
+
+    /** An obstacle of the stored records may have ended. */
+    void markUnblocked() {
+        unblocked = true;
+        drained = false;
+        markChanged();
+    }
+
     void markChanged() {
         changed = true;
         settled = false;
@@ -197,6 +214,7 @@ final class DeferredRecords {
     void retryRecords() {
         if (passSummary == null && !isEmpty()) {
             passSummary = new Summary();
+            unblocked = false;
             changed = false;
             sweep.start();
         }
@@ -222,7 +240,7 @@ final class DeferredRecords {
         if (obstacle == null) {
             log.append(LogRecord.newBuilder()
                     .setDeferredRecord(DeferredRecord.newBuilder().setKey(row.getKey())));
-            markChanged();
+            markUnblocked();
             return;
         }
         Summary pass = Objects.requireNonNull(passSummary);
@@ -239,6 +257,7 @@ final class DeferredRecords {
         summary = Objects.requireNonNull(passSummary);
         passSummary = null;
         settled = !changed;
+        drained = !unblocked;
         if (changed) {
             retryRecords();
         }

@@ -51,7 +51,8 @@ record DepositAdopter(
         LeaderLog log,
         ConfigChanges configChanges,
         ReceiptSealer sealer,
-        DepositRebuilder rebuilder) {
+        DepositRebuilder rebuilder,
+        DepositSender sender) {
 
     /** Returns a position that this domain's history lacks if it has signed {@code last} and lost it, and otherwise the empty one. */
     LogCounters findLostPosition(DepositChunk last) {
@@ -79,6 +80,7 @@ record DepositAdopter(
         // Last, so that a new leader applies the deposit again if a failover loses a part of its records.
         log.append(LogRecord.newBuilder()
                 .setDepositChunk(DepositChunkRecord.newBuilder().setChunk(chunk)));
+        sender.onChunkAdopted();
         return true;
     }
 

@@ -10,10 +10,13 @@ import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.DepositAcknowledgement;
+import io.bwbroker.proto.DepositBackfillAnswer;
 import io.bwbroker.proto.DepositBatch;
 import io.bwbroker.proto.DepositChunk;
 import io.bwbroker.proto.StateHeader;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +59,14 @@ final class DepositSender implements DepositProgress {
         @Nullable
         Batch openBatch;
 
+        boolean acceptsBackfill;
+
+        /** The {@code maxId} of the next backfill, or 0 if none is due. */
+        long backfillId;
+
+        @Nullable
+        DepositBackfill backfill;
+
         boolean hasAcknowledged(long id) {
             return acknowledgedId != UNKNOWN_ID && acknowledgedId >= id;
         }
@@ -67,8 +78,12 @@ final class DepositSender implements DepositProgress {
     private final ReceiptSealer sealer;
     private final SessionTable sessions;
     private final Map<String, Transfer> transfersByNeighbour = new TreeMap<>();
+    /** The neighbours that store no more deposits in their present session. */
+    private final Set<String> fullNeighbourIds = new HashSet<>();
+
     private Runnable listener = () -> {};
     private long durableId;
+    private boolean backfillPending;
 
     DepositSender(
             DomainState state, StoreReader reader, BorderChannel channel, ReceiptSealer sealer, SessionTable sessions) {
@@ -97,6 +112,13 @@ final class DepositSender implements DepositProgress {
     }
 
     void onEntryDurable() {
+        if (backfillPending) {
+            backfillPending = false;
+            transfersByNeighbour.forEach((neighbourId, transfer) -> {
+                transfer.backfillId = getLastId();
+                startBackfillIfDue(neighbourId, transfer);
+            });
+        }
         if (durableId != getLastId()) {
             StateHeader stored = reader.store().get(Table.HEADER.getFirstKey(), StateHeader.parser());
             durableId = stored == null ? 0 : stored.getLastDepositId();
@@ -106,14 +128,15 @@ final class DepositSender implements DepositProgress {
 
     /** A session has opened or closed. The neighbour may have lost what it had acknowledged. */
     void resetTransfer(String neighbourId) {
+        fullNeighbourIds.remove(neighbourId);
         removeTransfer(neighbourId);
         updateTransfer(neighbourId);
     }
 
     /** Starts or ends the transfer to {@code neighbourId}, as its session requires. */
     void updateTransfer(String neighbourId) {
-        if (sessions.keepsDeposits(neighbourId)) {
-            continueTransfer(neighbourId, transfersByNeighbour.computeIfAbsent(neighbourId, _ -> new Transfer()));
+        if (sessions.keepsDeposits(neighbourId) && !fullNeighbourIds.contains(neighbourId)) {
+            continueTransfer(neighbourId, transfersByNeighbour.computeIfAbsent(neighbourId, _ -> createTransfer()));
         } else {
             removeTransfer(neighbourId);
             listener.run();
@@ -130,14 +153,66 @@ final class DepositSender implements DepositProgress {
         transfer.openBatch.complete();
         transfer.openBatch = null;
         transfer.acknowledgedId = Math.clamp(acknowledgement.getLastId(), 0, UNKNOWN_ID - 1);
+        transfer.acceptsBackfill = acknowledgement.getAcceptsBackfill();
+        startBackfillIfDue(neighbourId, transfer);
         continueTransfer(neighbourId, transfer);
         listener.run();
+    }
+
+    /** No answer waits for that neighbour any longer, as if it were down. */
+    void onQuotaExceeded(String neighbourId) {
+        if (fullNeighbourIds.add(neighbourId)) {
+            channel.environment()
+                    .logEvent(
+                            "deposit_quota_exceeded",
+                            "",
+                            neighbourId + " stores no more deposits of this domain; ask it to raise maxDepositBytes");
+            updateTransfer(neighbourId);
+        }
+    }
+
+    void onBackfillAnswer(String neighbourId, DepositBackfillAnswer answer) {
+        Transfer transfer = transfersByNeighbour.get(neighbourId);
+        if (transfer != null && transfer.backfill != null) {
+            transfer.backfill.onAnswer(answer);
+        }
+    }
+
+    /** A recovery has appended a chunk, which a neighbour with a later one may lack. */
+    void onChunkAdopted() {
+        backfillPending = true;
+    }
+
+    /** Only a domain that has lost data can have left a gap. */
+    private Transfer createTransfer() {
+        Transfer transfer = new Transfer();
+        transfer.backfillId = state.getHeaderView().getIncarnation() == 0 ? 0 : getLastId();
+        return transfer;
+    }
+
+    private void startBackfillIfDue(String neighbourId, Transfer transfer) {
+        if (transfer.acceptsBackfill
+                && transfer.backfill == null
+                && transfer.backfillId > 0
+                && transfer.hasAcknowledged(transfer.backfillId)) {
+            DepositBackfill backfill =
+                    new DepositBackfill(reader, channel, sealer, neighbourId, transfer.backfillId, () -> {
+                        transfer.backfill = null;
+                        startBackfillIfDue(neighbourId, transfer);
+                    });
+            transfer.backfill = backfill;
+            transfer.backfillId = 0;
+            reader.log().runWhenAllDurable(backfill::start);
+        }
     }
 
     private void removeTransfer(String neighbourId) {
         Transfer transfer = transfersByNeighbour.remove(neighbourId);
         if (transfer != null && transfer.openBatch != null) {
             transfer.openBatch.cancel();
+        }
+        if (transfer != null && transfer.backfill != null) {
+            transfer.backfill.cancel();
         }
     }
 
@@ -183,7 +258,7 @@ final class DepositSender implements DepositProgress {
     }
 
     /** Returns a visitor that seals chunks into {@code batch} until that is full. */
-    private static Predicate<DepositChunk> createCollector(DepositBatch.Builder batch, ReceiptSealer sealer) {
+    static Predicate<DepositChunk> createCollector(DepositBatch.Builder batch, ReceiptSealer sealer) {
         int[] byteCount = {0};
         return chunk -> {
             DepositChunk sealed = sealer.sealDeposit(chunk);

@@ -21,6 +21,7 @@ import io.bwbroker.proto.RecoveryChange;
 import io.bwbroker.proto.RecoveryState;
 import io.bwbroker.proto.ScanPage;
 import io.bwbroker.proto.ScanProgress;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,7 @@ final class DomainRecovery {
     private final Scheduler.PeriodicCheck progressCheck;
     private final Map<String, NeighbourScan> scansByNeighbour = new TreeMap<>();
     private final SequencedMap<String, ScanPage> receivedPages = new LinkedHashMap<>();
+    private final List<Runnable> admissionActions = new ArrayList<>();
     private int replicatingPageCount;
 
     /** {@code progressListener} runs whenever records may have been adopted, or the state may have changed. */
@@ -97,8 +99,23 @@ final class DomainRecovery {
         return RecoveryStates.hasLostConfig(getState());
     }
 
+    /** Returns whether the domain has been resumed, but deferred records that may fit now still block their links. */
+    boolean isApplyingDeferredRecords() {
+        return getState().getAppliesDeferredRecords();
+    }
+
+    void runWhenDeferredRecordsApplied(Runnable action) {
+        if (isApplyingDeferredRecords()) {
+            admissionActions.add(action);
+        } else {
+            action.run();
+        }
+    }
+
     RecoveryPhase getPhase() {
-        if (!isSuspended()) {
+        if (isApplyingDeferredRecords()) {
+            return RecoveryPhase.COLLECTED;
+        } else if (!isSuspended()) {
             return isActive() ? RecoveryPhase.ADMITTING : RecoveryPhase.COMPLETE;
         } else if (!areScansComplete() || !deferred.isSettled()) {
             return RecoveryPhase.COLLECTING;
@@ -184,8 +201,9 @@ final class DomainRecovery {
     }
 
     /** Logs the start of a recovery from every neighbour. It is for the next instance to run it. */
-    void suspendAdmission(long lostConfigVersion) {
-        appendState(RecoveryStates.createSuspended(getState(), getState().getAwaitsOperator(), lostConfigVersion));
+    void suspendAdmission(long lostConfigVersion, boolean isRollback) {
+        appendState(RecoveryStates.createSuspended(getState(), getState().getAwaitsOperator(), lostConfigVersion)
+                .setFollowsRollback(isRollback || getState().getFollowsRollback()));
     }
 
     /** Marks the positions of all earlier epochs as covered by a recovery that has just begun. */
@@ -237,7 +255,11 @@ final class DomainRecovery {
         }
         saveProgress();
         if (isSuspended()) {
-            appendState(getState().toBuilder().clearSuspended().clearAwaitsOperator());
+            deferred.markUnblocked();
+            appendState(getState().toBuilder()
+                    .clearSuspended()
+                    .clearAwaitsOperator()
+                    .setAppliesDeferredRecords(!deferred.isEmpty()));
             environment.logEvent(
                     "admission_resumed", "", "by " + actor + (pending.isEmpty() ? "" : ", without " + pending));
         }
@@ -304,8 +326,7 @@ final class DomainRecovery {
         if (record.hasDepositChunk()) {
             return deposits.adoptChunk(record.getDepositChunk(), local -> adoptRecord(neighbourId, local));
         }
-        if (adopter.isKnown(record)) {
-            return true;
+        if (adopter.isKnown(record)) { return !adopter.lacksUnsignedRelease(record, neighbourId);
         }
         VerifiedRecord verified = records.verifyRecord(record, neighbourId);
         if (verified != null) {
@@ -335,10 +356,17 @@ final class DomainRecovery {
             return false;
         }
         listPendingNeighbours().forEach(neighbourId -> getScan(neighbourId).ensureRequested());
-        if (listPendingNeighbours().stream().noneMatch(id -> getScan(id).getState() == NeighbourState.SCANNING)) {
+        if (isApplyingDeferredRecords()
+                || listPendingNeighbours().stream()
+                        .noneMatch(id -> getScan(id).getState() == NeighbourState.SCANNING)) {
             deferred.retryRecords();
         }
         saveProgress();
+        if (isApplyingDeferredRecords() && deferred.isDrained()) {
+            appendState(getState().toBuilder().clearAppliesDeferredRecords());
+            admissionActions.forEach(scheduler::enqueue);
+            admissionActions.clear();
+        }
         if (!getState().getAwaitsOperator()) {
             if (listPendingNeighbours().isEmpty() && deferred.isEmpty()) {
                 appendChange(RecoveryChange.newBuilder());

@@ -43,6 +43,7 @@ final class PositionExchange {
     private final Scheduler scheduler;
     private final BorderChannel channel;
     private final HashFunction mac;
+    private final OperatorTokenRecovery tokens;
     /** An announcement overwrites the previous one, so it goes only to the neighbours whose evidence was examined. */
     private final SessionTable sessions;
 
@@ -52,12 +53,18 @@ final class PositionExchange {
     private long examinedChangeCount;
 
     PositionExchange(
-            DomainState state, LeaderLog log, Scheduler scheduler, BorderChannel channel, SessionTable sessions) {
+            DomainState state,
+            LeaderLog log,
+            Scheduler scheduler,
+            BorderChannel channel,
+            SessionTable sessions,
+            OperatorTokenRecovery tokens) {
         this.state = state;
         this.log = log;
         this.scheduler = scheduler;
         this.channel = channel;
         this.sessions = sessions;
+        this.tokens = tokens;
         mac = DerivedKey.LOG_POSITION.createMac(state.getHeader());
         announced = getPosition();
     }
@@ -192,10 +199,15 @@ final class PositionExchange {
                 .setConfigChangeTimeMs(change.getTimeMs())
                 .build();
         ByteString shortPosition = signPosition(position.toByteString());
-        ByteString fullPosition = signPosition(position.toBuilder()
+        LogCounters withNeighbours = position.toBuilder()
                 .addAllNeighbourIds(state.getConfig().getTopology().getNeighbours(state.getDomainId()))
-                .build()
-                .toByteString());
+                .build();
+        LogCounters withTokens = withNeighbours.toBuilder()
+                .setOperatorTokens(tokens.sealTokens())
+                .build();
+        ByteString fullPosition = signPosition(
+                (Long.BYTES + withTokens.getSerializedSize() <= MAX_POSITION_BYTES ? withTokens : withNeighbours)
+                        .toByteString());
         log.runWhenAllDurable(() -> neighbourIds.forEach(id -> channel.sendMessage(
                 id,
                 BorderMessage.newBuilder()

@@ -74,7 +74,16 @@ record RecordAdopter(
                         || (attemptRecord.hasReleasedAtS() && !attemptRecord.getCreditPending()));
     }
 
-    /**
+    /** Returns whether {@code record} shows a release that 92ab653 has made without a receipt, and that this domain lacks. */
+boolean lacksUnsignedRelease(BorderRecord record, String neighbourId) {
+AttemptRecord stored = record.getReleaseTimesSCount() == 0 ? null : log.findAttemptRecord(record.getAttempt());
+// A termination or a replacement frees an allocation without this domain's receipt too.
+return stored != null && stored.getHold().getDownstreamDomain().equals(neighbourId)
+&& stored.getCommitReceiptsCount() == 0 && !stored.hasReleasedAtS()
+&& record.getDisruptionsCount() == 0 && record.getExtraCreditsMicrosCount() == 0;
+}
+
+/**
      * Returns what prevents the adoption for now, or null if nothing remains to be done.
      *
      * @param unscannedNeighbours those that may still return a reservation or a release that {@code record} depends on
@@ -87,7 +96,12 @@ record RecordAdopter(
         if (existing != null && !isReleaseMissing(existing, record)) {
             return null;
         }
-        Reservation ended = existing == null && local.isOrigin() && !record.isReleased()
+        if (existing == null && local.getDomainCount() == 1 && !record.isReleased() && !record.receipt().hasContext() && reservations.isConfirmedAgain(local)) {
+// No other domain has charged for it, so the retry takes its place.
+environment.logEvent("request_id_reused", local.getReservationId(), "the recovered attempt " + local.getAttemptId() + " is discarded, because its retry is confirmed");
+return null;
+}
+Reservation ended = existing == null && local.isOrigin() && !record.isReleased()
                 ? reservations.findWrittenOff(local)
                 : null;
         Disruption depositedWriteOff = ended == null ? null : Reservations.findWriteOff(List.of(ended));
@@ -107,6 +121,12 @@ record RecordAdopter(
             if (groups.awaitSiblings(record, unscannedNeighbours)) {
                 return new Obstacle("a write-off may have ended its group", /* isConflict= */ false);
             }
+        }
+        if (existing == null
+                && !standsAlone
+                && record.receipt().getLacksContext()
+                && participant.findHold(local) == null) {
+            return new Obstacle("only the upstream record shows what it replaces", /* isConflict= */ false);
         }
         if (existing == null && !standsAlone && replacements.awaitReplacedAttemptRecord(record)) {
             return new Obstacle("the reservation that it replaces is not recovered", /* isConflict= */ false);

@@ -4,7 +4,7 @@ package io.bwbroker.core.recovery;
 public enum RecoveryPhase {
     /** Suspended, and a neighbour may still send records. */
     COLLECTING,
-    /** Suspended, and only conflicts are missing. A release or a termination may be what resolves one. */
+    /** Not admitting, and only conflicts are missing, or the records that a forced resume is applying. A release or a termination may be what resolves one. */
     COLLECTED,
     /** Suspended, and no record is missing. */
     RECOVERED,

@@ -30,6 +30,7 @@ final class RecoverySignalFilter implements SignalFilter {
     private final CommitRelay relay;
     private final SiblingSearch siblings;
     private final ReleaseSearch releases;
+private final LostAttemptSearch lostAttempts;
     private final SessionTable sessions;
     private final LeaderLog log;
     private final BrokerEnvironment environment;
@@ -46,8 +47,7 @@ final class RecoverySignalFilter implements SignalFilter {
             CommitTracer tracer,
             CommitRelay relay,
             SiblingSearch siblings,
-            ReleaseSearch releases,
-            SessionTable sessions) {
+            ReleaseSearch releases, LostAttemptSearch lostAttempts, SessionTable sessions) {
         this.sessions = sessions;
         this.records = records;
         this.adopter = adopter;
@@ -58,6 +58,7 @@ final class RecoverySignalFilter implements SignalFilter {
         this.relay = relay;
         this.siblings = siblings;
         this.releases = releases;
+this.lostAttempts = lostAttempts;
         log = adopter.log();
         environment = adopter.environment();
         participant = adopter.participant();
@@ -67,7 +68,8 @@ final class RecoverySignalFilter implements SignalFilter {
     @Override
     public boolean interceptSignal(LocalAttempt local, AttemptSignal signal, boolean active) {
         return switch (signal.type()) {
-            case HOLD, PROBE, QUOTE -> interceptAdmission(local);
+            case HOLD -> interceptAdmission(local) || (!active && lostAttempts.interceptHold(local, signal));
+case PROBE, QUOTE -> interceptAdmission(local);
             case COMMIT -> active ? releases.awaitReplacedRelease(local) : interceptCommit(local, signal.toMessage());
             case INQUIRE -> local.isOrigin() && !active && interceptPresumption(local);
             case RECOVER -> !local.isOrigin() && !active && interceptPresumption(local);
@@ -81,7 +83,9 @@ final class RecoverySignalFilter implements SignalFilter {
     }
 
     private boolean interceptAdmission(LocalAttempt local) {
-        if (recovery.isSuspended() || calls.getGate().isClosed()) {
+        if (recovery.isSuspended()
+                || recovery.isApplyingDeferredRecords()
+                || calls.getGate().isClosed()) {
             Signal answer = Signal.newBuilder()
                     .setType(Signal.Type.UNREACHABLE)
                     .setAttempt(local.key())
@@ -98,11 +102,16 @@ final class RecoverySignalFilter implements SignalFilter {
         if (log.findAttemptRecord(local.key()) != null) {
             return false;
         }
-        relay.requestRecord(local);
+
         BorderRecord record = BorderRecord.newBuilder()
                 .setAttempt(local.key())
                 .addAllOffers(signal.getOffersList())
                 .build();
+        relay.onCommit(
+                local,
+                record.toBuilder()
+                        .addAllCommitReceipts(signal.getReceiptsList())
+                        .build());
         detector.examineRecord(local.getUpstreamDomain(), records.verifyRecord(record, local.getUpstreamDomain()));
         return true;
     }

@@ -27,6 +27,7 @@ final class RollbackDetector {
     private final DepositAdopter deposits;
     private final DepositKeeper depositKeeper;
     private final NeighbourDirectory neighbours;
+    private final OperatorTokenRecovery tokens;
     private final Runnable gateListener;
     private final Runnable rollbackListener;
 
@@ -41,6 +42,7 @@ final class RollbackDetector {
             DepositAdopter deposits,
             DepositKeeper depositKeeper,
             NeighbourDirectory neighbours,
+            OperatorTokenRecovery tokens,
             Runnable gateListener,
             Runnable rollbackListener) {
         this.state = state;
@@ -53,6 +55,7 @@ final class RollbackDetector {
         this.deposits = deposits;
         this.depositKeeper = depositKeeper;
         this.neighbours = neighbours;
+        this.tokens = tokens;
         this.gateListener = gateListener;
         this.rollbackListener = rollbackListener;
     }
@@ -137,14 +140,21 @@ final class RollbackDetector {
                             "",
                             neighbourId + " has seen later changes; repeat them, then run `carrier resume`");
         }
-        if (!newLoss && recovery.isSuspended()) {
-            recovery.recordLostConfig(lostConfigVersion);
-            return false;
+        boolean restarts = newLoss || !recovery.isSuspended();
+        if (restarts) {
+            // The lost epoch is in the future if the clocks were set back.
+            positions.startEpoch(position.getEpoch() + 1);
         }
-        // The lost epoch is in the future if the clocks were set back.
-        positions.startEpoch(position.getEpoch() + 1);
-        restartSuspended(neighbourId, "", "log position", lostConfigVersion, formerNeighbourIds);
-        return true;
+        if (lostConfigVersion > 0
+                && (newLoss || state.getHeaderView().getRecovery().getFollowsRollback())) {
+            tokens.adoptTokens(position);
+        }
+        if (restarts) {
+            restartSuspended(neighbourId, "", "log position", lostConfigVersion, formerNeighbourIds, newLoss);
+        } else {
+            recovery.recordLostConfig(lostConfigVersion);
+        }
+        return restarts;
     }
 
     /** Returns true if {@code record} proves a rollback, after which this instance is no longer used. */
@@ -167,7 +177,8 @@ final class RollbackDetector {
                 record.local().getReservationId(),
                 "record of the attempt " + record.local().getAttemptId(),
                 0,
-                List.of());
+                List.of(),
+                /* isRollback= */ true);
         return true;
     }
 
@@ -176,14 +187,15 @@ final class RollbackDetector {
             String reservationId,
             String subject,
             long lostConfigVersion,
-            List<String> formerNeighbourIds) {
+            List<String> formerNeighbourIds,
+            boolean isRollback) {
         channel.environment()
                 .logEvent(
                         "rollback_detected",
                         reservationId,
                         neighbourId + " has this domain's signature on a lost " + subject);
         adopter.participant().dropUnansweredHolds();
-        recovery.suspendAdmission(lostConfigVersion);
+        recovery.suspendAdmission(lostConfigVersion, isRollback);
         recovery.recordLostNeighbours(formerNeighbourIds);
         positions.onEvidenceExamined(neighbourId);
         rollbackListener.run();

@@ -108,23 +108,22 @@ public final class RollbackGuard implements SignalFilter {
                 groups,
                 events,
                 neighbours);
-        DepositAdopter deposits = new DepositAdopter(
-                state,
-                log,
-                new ConfigChanges(state, log, clockGuard, environment),
-                records.sealer(),
-                new DepositRebuilder(coordinator));
-        depositKeeper = new DepositKeeper(reader, channel);
         depositSender = new DepositSender(state, reader, channel, records.sealer(), sessions);
+        ConfigChanges configChanges = new ConfigChanges(state, log, clockGuard, environment);
+        DepositAdopter deposits = new DepositAdopter(
+                state, log, configChanges, records.sealer(), new DepositRebuilder(coordinator), depositSender);
+        depositKeeper = new DepositKeeper(reader, channel, options.maxDepositBytes());
+
         gate = new StartupGate(log, scheduler, channel, sessions, neighbours);
-        positions = new PositionExchange(state, log, scheduler, channel, sessions);
+        OperatorTokenRecovery tokens = new OperatorTokenRecovery(configChanges, records.sealer());
+        positions = new PositionExchange(state, log, scheduler, channel, sessions, tokens);
         positionBarrier = new PositionBarrier(state, scheduler, positions, sessions);
         gossip = new RecoveryGossip(state, scheduler, channel, recoveredDomainListener);
         recovery = new DomainRecovery(
                 state, reader, channel, records, adopter, deposits, neighbours, gate, this::onRecoveryProgress);
         scanResponder = new ScanResponder(state, reader, channel, records, recovery::getDepth);
         tracer = new CommitTracer(state, log, reader, channel, records, participant, this::onUncommittedAttempt);
-        relay = new CommitRelay(log, channel, records, recovery, tracer);
+        relay = new CommitRelay(log, channel, records, recovery, tracer, sessions);
         siblings = new SiblingSearch(reader, channel, records, groups);
         releases = new ReleaseSearch(channel, records, adopter, recovery, tracer);
         calls = new CallGuard(state, log, gate, neighbours, recovery);
@@ -139,10 +138,11 @@ public final class RollbackGuard implements SignalFilter {
                 deposits,
                 depositKeeper,
                 neighbours,
+                tokens,
                 this::resumeReservations,
                 rollbackListener);
         filter = new RecoverySignalFilter(
-                records, adopter, recovery, detector, calls, tracer, relay, siblings, releases, sessions);
+                records, adopter, recovery, detector, calls, tracer, relay, siblings, releases, new LostAttemptSearch(state, reader, environment, participant), sessions);
         announcedProgress = describeProgress();
     }
 
@@ -206,6 +206,11 @@ public final class RollbackGuard implements SignalFilter {
         }
     }
 
+    /** Runs {@code action} once {@link #resumeAdmission} has taken effect. */
+    public void runWhenResumed(Runnable action) {
+        recovery.runWhenDeferredRecordsApplied(action);
+    }
+
     /** Must precede every signal of a session, so that the neighbour has the evidence before it votes. */
     public void onNeighbourConnected(String neighbourId) {
         sessions.setConnected(neighbourId, true);
@@ -234,6 +239,11 @@ public final class RollbackGuard implements SignalFilter {
             case DEPOSIT_BATCH -> depositKeeper.onBatch(neighbourId, message.getDepositBatch());
             case DEPOSIT_ACKNOWLEDGEMENT ->
                 depositSender.onAcknowledgement(neighbourId, message.getDepositAcknowledgement());
+            case DEPOSIT_BACKFILL_BATCH ->
+                depositKeeper.onBackfillBatch(neighbourId, message.getDepositBackfillBatch());
+            case DEPOSIT_BACKFILL_ANSWER ->
+                depositSender.onBackfillAnswer(neighbourId, message.getDepositBackfillAnswer());
+            case DEPOSIT_QUOTA_EXCEEDED -> depositSender.onQuotaExceeded(neighbourId);
             case EVIDENCE_REQUEST -> detector.sendEvidence(neighbourId);
             case SCAN_REQUEST -> {
                 if (message.getScanRequest().hasDepth()) {

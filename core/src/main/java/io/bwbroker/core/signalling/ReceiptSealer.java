@@ -13,6 +13,7 @@ import io.bwbroker.core.model.codec.ReceiptList;
 import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.DepositChunk;
 import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.OperatorTokens;
 import io.bwbroker.proto.ReleaseReceipt;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.StateHeader;
@@ -54,6 +55,7 @@ public final class ReceiptSealer {
     private static final byte HOLD_KIND = 1;
     private static final byte RELEASE_KIND = 2;
     private static final byte DEPOSIT_KIND = 3;
+    private static final byte TOKENS_KIND = 4;
     private static final OfferList UNPRICED_OFFER = OfferList.copyOf(List.of(Offer.getDefaultInstance()));
 
     private final OfferSigner signer;
@@ -167,6 +169,15 @@ public final class ReceiptSealer {
     /** Returns whether this domain has sealed a chunk with the ID of {@code sealed}, whose content may be absent. */
     public boolean hasSignedDeposit(DepositChunk sealed) {
         return sealed.getMac() == computeMac(sealed);
+    }
+
+    public ByteString sealTokens(OperatorTokens tokens) {
+        return sealReceipt(TOKENS_KIND, /* subject= */ 0, tokens);
+    }
+
+    /** Returns null unless {@code sealed} is a result of {@link #sealTokens} in this domain. */
+    public @Nullable OperatorTokens openTokens(ByteString sealed) {
+        return openReceipt(TOKENS_KIND, /* subject= */ 0, sealed, OperatorTokens.parser());
     }
 
     private long computeMac(DepositChunk chunk) {

@@ -47,7 +47,12 @@ public record ConfigChanges(DomainState state, LeaderLog log, ClockGuard clockGu
 
     /** The restored configuration may lack the link of {@code outage}, which then applies once the operator has added that again. */
     public void appendRecoveredOutage(String actor, Outage outage) {
-        appendRecord(actor, ConfigChange.newBuilder().setPutOutage(outage).build(), /* skipsDeposit= */ true);
+        appendRecovered(actor, ConfigChange.newBuilder().setPutOutage(outage).build());
+    }
+
+    /** Repeats a {@code change} that a lost state has validated. */
+    public void appendRecovered(String actor, ConfigChange change) {
+        appendRecord(actor, change, /* skipsDeposit= */ true);
     }
 
     private PendingEntry appendRecord(String actor, ConfigChange change, boolean skipsDeposit) {

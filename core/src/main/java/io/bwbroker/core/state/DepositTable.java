@@ -67,7 +67,7 @@ final class DepositTable {
         }
         // The owner of a link repeats the notice of an outage.
         if (!record.getImpairment()
-                && (Deposits.isDeposited(record.getReservation())
+                && (Deposits.isDepositedWithOutcome(record.getReservation())
                         || (record.hasFeed() && record.hasRelease() && record.hasReservation()))) {
             getContent(transaction).addReservations(Deposits.reduceReservation(record.getReservation()));
         }

@@ -15,6 +15,8 @@ public final class RecoveryStates {
                 .clearRecoveredNeighbours()
                 .clearScans()
                 .clearIncarnation()
+                .clearAppliesDeferredRecords()
+                .clearFollowsRollback()
                 .clearLostNeighbours()
                 .addAllLostNeighbours(listLostNeighbours(previous))
                 .setSuspended(true)
@@ -27,7 +29,12 @@ public final class RecoveryStates {
         return state.getSuspended() ? state.getLostNeighboursList() : List.of();
     }
 
-    /** Returns whether the domain may accept tokens that it had revoked. */
+    /** Returns whether a neighbour may still return a record. */
+public static boolean hasPendingScans(RecoveryState state) {
+return state.getScansCount() > 0;
+}
+
+/** Returns whether the domain may accept tokens that it had revoked. */
     public static boolean hasLostConfig(RecoveryState state) {
         return state.getSuspended() && state.getLostConfigVersion() > 0;
     }

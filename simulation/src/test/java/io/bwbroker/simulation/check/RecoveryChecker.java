@@ -2,15 +2,18 @@ package io.bwbroker.simulation.check;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Reservation;
@@ -36,9 +39,18 @@ import java.util.function.Consumer;
  * once every domain has recovered.
  */
 public final class RecoveryChecker implements Observer {
+    /** Bounds the delay between the start of a session and the neighbour's evidence. */
+    private static final long EVIDENCE_DELAY_US = 50_000;
+
     private final Federation federation;
-    /** The most advanced confirmed reservation that any reply has shown, by reservation ID. */
-    private final Map<String, Reservation> confirmations = new HashMap<>();
+    /** The most advanced final answer, a refusal too, by reservation ID. */
+    private final Map<String, Reservation> outcomes = new HashMap<>();
+
+    /** The first final answer to each revision, by the ID of a reservation with the revision's name. */
+    private final Map<String, GroupStatus> revisions = new HashMap<>();
+
+    /** Since when each leader has had a session. */
+    private final Map<SimulatedNode, Long> connectionTimesUs = new HashMap<>();
 
     /** The reservation IDs of the members of each group, by the ID of a reservation with the group's name. */
     private final Map<String, List<String>> memberIdsByGroup = new HashMap<>();
@@ -49,6 +61,11 @@ public final class RecoveryChecker implements Observer {
 
     @Override
     public void onStepFinished(SimulatedNode node) {
+        if (node.isLeader() && node.hasSession()) {
+            connectionTimesUs.putIfAbsent(node, federation.getScheduler().getTimeUs());
+        } else {
+            connectionTimesUs.remove(node);
+        }
         for (DomainView.LinkLoad link : node.getBroker().getLocalView().listLinks()) {
             verify(link.peakTotalMbps() <= link.capacityMbps(), "%s has overbooked %s", node, link);
         }
@@ -68,21 +85,55 @@ public final class RecoveryChecker implements Observer {
                 requests.keySet().stream()
                         .map(requestId -> CheckedClient.getReservationId(originId, requestId))
                         .toList());
-        Map<String, Reservation> earlier = Map.copyOf(confirmations);
+        Map<String, Reservation> earlier = Map.copyOf(outcomes);
         return callLeader(
                 originId,
                 (node, callback) -> node.getBroker().reserveGroup(CheckedClient.CUSTOMER, groupId, requests, reply -> {
                     if (reply instanceof Reply.Success<GroupStatus>(GroupStatus group)) {
                         verify(group.getReservationsCount() == requests.size(), "%s lacks a member", group);
-                        for (Reservation member : group.getReservationsList()) {
-                            String id = CheckedClient.getReservationId(originId, member.getRequestId());
-                            recordAnswer(id, earlier.get(id), member);
-                        }
+                        recordMembers(node, earlier, group);
                     } else if (reply instanceof Reply.Failure<GroupStatus> failure) {
                         verify(failure.kind() != Reply.Kind.PARAMETER_MISMATCH, "a repetition got %s", failure);
                     }
                     callback.accept(reply);
                 }));
+    }
+
+    /** A repetition must have the same members and cost. */
+    public ClientCall<GroupStatus> reviseFeed(
+            String originId, String feedId, String revisionId, FeedRevision revision) {
+        String id = CheckedClient.getReservationId(originId, revisionId);
+        Map<String, Reservation> earlier = Map.copyOf(outcomes);
+        GroupStatus first = revisions.get(id);
+        return callLeader(
+                originId,
+                (node, callback) -> node.getBroker()
+                        .reviseFeed(CheckedClient.CUSTOMER, feedId, revisionId, revision, reply -> {
+                            federation.trace(
+                                    "%s answers %s: %s",
+                                    node, id, reply.toString().replaceAll("\\s+", " "));
+                            if (reply instanceof Reply.Success<GroupStatus>(GroupStatus group)) {
+                                verify(
+                                        first == null || describeRevision(first).equals(describeRevision(group)),
+                                        "the revision %s has become %s",
+                                        first,
+                                        group);
+                                recordMembers(node, earlier, group);
+                                if (!isIsolated(node)
+                                        && group.getReservationsList().stream().noneMatch(Outcomes::isPending)) {
+                                    revisions.putIfAbsent(id, group);
+                                }
+                            } else if (reply instanceof Reply.Failure<GroupStatus> failure) {
+                                verify(
+                                        first == null
+                                                || failure.kind() == Reply.Kind.UNAVAILABLE
+                                                || failure.kind() == Reply.Kind.NOT_LEADER,
+                                        "the repetition of %s got %s",
+                                        id,
+                                        failure);
+                            }
+                            callback.accept(reply);
+                        }));
     }
 
     public ClientCall<Reservation> release(String originId, String requestId) {
@@ -93,7 +144,8 @@ public final class RecoveryChecker implements Observer {
     }
 
     public boolean wasConfirmed(String originId, String requestId) {
-        return confirmations.containsKey(CheckedClient.getReservationId(originId, requestId));
+        Reservation outcome = outcomes.get(CheckedClient.getReservationId(originId, requestId));
+        return outcome != null && Outcomes.isConfirmed(outcome);
     }
 
     public ClientCall<RecoveryReport> getRecovery(String domainId) {
@@ -166,9 +218,12 @@ public final class RecoveryChecker implements Observer {
                     reservation);
             LedgerChecker.checkOutcome(model, id.substring(0, id.indexOf('/')), reservation);
         }
-        confirmations.forEach((id, confirmed) -> {
-            verify(chargedIds.contains(id), "the confirmed %s is lost", id);
-            checkSuccessor(confirmed, reservations.get(id));
+        outcomes.forEach((id, outcome) -> {
+            verify(
+                    reservations.containsKey(id) && chargedIds.contains(id) == Outcomes.isConfirmed(outcome),
+                    "the outcome %s is lost",
+                    outcome);
+            checkSuccessor(outcome, reservations.get(id));
         });
         memberIdsByGroup.forEach((groupId, memberIds) -> verify(
                 chargedIds.containsAll(memberIds) || Collections.disjoint(chargedIds, memberIds),
@@ -193,7 +248,7 @@ public final class RecoveryChecker implements Observer {
     private ClientCall<Reservation> callForReservation(
             String originId, String requestId, BiConsumer<SimulatedNode, Consumer<Reply<Reservation>>> invocation) {
         String id = CheckedClient.getReservationId(originId, requestId);
-        Reservation earlier = confirmations.get(id);
+        Reservation earlier = outcomes.get(id);
         return callLeader(
                 originId,
                 (node, callback) -> invocation.accept(node, reply -> {
@@ -204,27 +259,47 @@ public final class RecoveryChecker implements Observer {
                         String answeredId = reservation.getRequest().getReroute()
                                 ? CheckedClient.getReservationId(originId, reservation.getRequestId())
                                 : id;
-                        recordAnswer(answeredId, answeredId.equals(id) ? earlier : null, reservation);
+                        recordAnswer(node, answeredId, answeredId.equals(id) ? earlier : null, reservation);
                     }
                     callback.accept(reply);
                 }));
     }
 
-    /** {@code earlier} is the confirmation that was known when the call began, or null. */
-    private void recordAnswer(String id, Reservation earlier, Reservation answer) {
-        if (earlier != null) {
-            checkSuccessor(earlier, answer);
-        }
-        if (answer.getPhase() == Phase.CONFIRMED || answer.getPhase() == Phase.RELEASED) {
-            confirmations.merge(id, answer, (a, b) -> a.getPhaseValue() > b.getPhaseValue() ? a : b);
+    private void recordMembers(SimulatedNode node, Map<String, Reservation> earlier, GroupStatus group) {
+        for (Reservation member : group.getReservationsList()) {
+            String id = CheckedClient.getReservationId(node.getDomain().getId(), member.getRequestId());
+            recordAnswer(node, id, earlier.get(id), member);
         }
     }
 
-    /** No neighbour keeps the refusals that the origin routed around. */
+    private static List<Object> describeRevision(GroupStatus revision) {
+        return List.of(
+                revision.getCostMicros(), Lists.transform(revision.getReservationsList(), Reservation::getRequestId));
+    }
+
+    /**
+     * The only exemption (recovery-7): an origin without a neighbour answers from its own majority. No other domain can have received
+     * that deposit, so a loss of the origin's disks leaves no copy.
+     */
+    private boolean isIsolated(SimulatedNode node) {
+        long nowUs = federation.getScheduler().getTimeUs();
+        return !node.hasSession() || nowUs - connectionTimesUs.getOrDefault(node, nowUs) < EVIDENCE_DELAY_US;
+    }
+
+    /** {@code earlier} is the outcome that was known when the call began, or null. */
+    private void recordAnswer(SimulatedNode node, String id, Reservation earlier, Reservation answer) {
+        if (earlier != null) {
+            checkSuccessor(earlier, answer);
+        }
+        if (!Outcomes.isPending(answer)
+                && answer.getPhase() != Phase.RELEASING
+                && !(Deposits.isDeposited(answer) && isIsolated(node))) {
+            outcomes.merge(id, answer, (a, b) -> a.getPhaseValue() > b.getPhaseValue() ? a : b);
+        }
+    }
+
     private static void checkSuccessor(Reservation earlier, Reservation later) {
-        Outcomes.checkSuccessor(
-                earlier.toBuilder().clearEarlierRefusals().build(),
-                later.toBuilder().clearEarlierRefusals().build());
+        Outcomes.checkSuccessor(earlier, later);
         verify(
                 earlier.getPhase() != Phase.RELEASED
                         || (earlier.getHopsList().equals(later.getHopsList())

@@ -267,6 +267,10 @@ public final class SimulatedNode implements StateMachine, BrokerEnvironment {
         return leaderTerm;
     }
 
+    public boolean hasSession() {
+        return !sessions.isEmpty();
+    }
+
     public boolean isLeader() {
         return leaderTerm > 0;
     }

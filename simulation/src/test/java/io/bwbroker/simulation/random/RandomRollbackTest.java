@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.RecoveryReport.NeighbourState;
+import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Link;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.ReservationRequest;
@@ -37,30 +38,42 @@ import org.junit.jupiter.api.Test;
 
 /** One domain after another loses its state under load, by a restore or a silent rollback, while leaders crash. */
 class RandomRollbackTest {
+    /** Each workload includes the previous one. */
+    private enum Workload {
+        PLAIN,
+        GROUPS,
+        /** Also books within one domain, and stops a neighbour of the domain that loses its state. */
+        REVISIONS
+    }
+
     private record Request(String originId, String id, ReservationRequest parameters) {}
 
     private record GroupCall(String originId, String id, Map<String, ReservationRequest> members) {}
 
     @Test
     void keepsPromisesAcrossRestoresAndRollbacks() {
-        runSeeds(false);
+        runSeeds(Workload.PLAIN, 1000);
     }
 
     /** Also drops the last commits that the domain sends to one neighbour before its loss. */
     @Test
     void keepsPromisesWithGroupsAndOutages() {
-        runSeeds(true);
+        runSeeds(Workload.GROUPS, 500);
     }
 
-    private static void runSeeds(boolean extended) {
+    @Test
+    void keepsPromisesWithRevisionsAndStoppedNeighbours() {
+        runSeeds(Workload.REVISIONS, 200);
+    }
+
+    private static void runSeeds(Workload workload, long seedCount) {
         long firstSeed = Long.getLong("simulation.firstSeed", 0);
         Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
-        long recoveredCount = LongStream.range(
-                        firstSeed, firstSeed + Long.getLong("simulation.seedCount", extended ? 500 : 1000))
+        long recoveredCount = LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", seedCount))
                 .parallel()
                 .map(seed -> {
                     try {
-                        return new Run(seed, extended).run();
+                        return new Run(seed, workload).run();
                     } catch (RuntimeException | AssertionError e) {
                         failures.put(seed, e);
                         return 0;
@@ -84,10 +97,13 @@ class RandomRollbackTest {
         private final List<Runnable> terminations = new ArrayList<>();
 
         private final List<GroupCall> groups = new ArrayList<>();
+        private final List<Runnable> revisions = new ArrayList<>();
         private final boolean extended;
+        private final boolean revises;
 
-        Run(long seed, boolean extended) {
-            this.extended = extended;
+        Run(long seed, Workload workload) {
+            extended = workload != Workload.PLAIN;
+            revises = workload == Workload.REVISIONS;
             random = new Random(new SplittableRandom(~seed).nextLong());
             federation = new Federation(seed, RandomTopology.generate(random), BrokerOptions.DEFAULT, false);
             scheduler = federation.getScheduler();
@@ -112,6 +128,7 @@ class RandomRollbackTest {
             }
             requests.forEach(this::sendRequest);
             groups.forEach(this::sendGroup);
+            revisions.forEach(Runnable::run);
             scheduler.runForMs(15_000);
             checker.checkPromises();
             return federation.listDomains().stream()
@@ -132,6 +149,12 @@ class RandomRollbackTest {
                 interruptGroup(domain.getId());
             }
             IntStream.range(0, domain.getNodeCount()).forEach(domain::crash);
+            List<SimulatedDomain> stoppedNeighbours = revises && random.nextBoolean()
+                    ? List.of(federation.getDomain(scheduler.drawElement(
+                            List.copyOf(federation.getSpec().getNeighbours(domain.getId())))))
+                    : List.of();
+            stoppedNeighbours.forEach(
+                    neighbour -> IntStream.range(0, neighbour.getNodeCount()).forEach(neighbour::crash));
             federation.getNetwork().setInterceptor(_ -> false);
             scheduler.runForMs(random.nextInt(1_000, 6_000));
             boolean restored = random.nextBoolean();
@@ -141,7 +164,11 @@ class RandomRollbackTest {
             } else {
                 group.rollBack(snapshot);
             }
-            IntStream.range(0, domain.getNodeCount()).forEach(index -> domain.restart(index, Disk.INTACT));
+            startDomain(domain);
+            for (SimulatedDomain neighbour : stoppedNeighbours) {
+                runBursts(random.nextInt(1, 10));
+                startDomain(neighbour);
+            }
             runBursts(random.nextInt(1, 6));
             checker.checkHoldsEnd();
             scheduler.runForMs(5_000);
@@ -168,6 +195,10 @@ class RandomRollbackTest {
             scheduler.runForMs(extended ? 75_000 : 15_000);
         }
 
+        private static void startDomain(SimulatedDomain domain) {
+            IntStream.range(0, domain.getNodeCount()).forEach(index -> domain.restart(index, Disk.INTACT));
+        }
+
         private void interruptGroup(String originId) {
             String neighbourId =
                     scheduler.drawElement(List.copyOf(federation.getSpec().getNeighbours(originId)));
@@ -187,6 +218,9 @@ class RandomRollbackTest {
                 }
                 while (extended && random.nextBoolean()) {
                     scheduler.schedule(random.nextLong(100_000), this::makeExtendedCall);
+                }
+                while (revises && !requests.isEmpty() && random.nextBoolean()) {
+                    scheduler.schedule(random.nextLong(100_000), this::reviseFeed);
                 }
                 if (random.nextInt(4) == 0) {
                     scheduler.schedule(random.nextLong(100_000), this::restartLeader);
@@ -256,6 +290,21 @@ class RandomRollbackTest {
             }
         }
 
+        private void reviseFeed() {
+            Request first = scheduler.drawElement(requests);
+            String revisionId = "v" + revisions.size();
+            FeedRevision.Builder revision = FeedRevision.newBuilder();
+            switch (random.nextInt(5)) {
+                case 0 -> revision.setMbps(1_000L * random.nextInt(1, 7));
+                case 1 -> revision.setExtendS(600);
+                case 2 -> revision.setBackup(random.nextBoolean());
+                case 3 -> revision.setLabels(FeedRevision.Labels.newBuilder().putValues("camera", revisionId));
+                default -> revision.setRelease(true);
+            }
+            revisions.add(() -> checker.reviseFeed(first.originId, first.id, revisionId, revision.build()));
+            revisions.getLast().run();
+        }
+
         /** Some members replace reservations of the origin, and so can share each other's capacity. */
         private void startGroup(String originId) {
             List<Request> olds = new ArrayList<>(streamRequests()
@@ -276,7 +325,8 @@ class RandomRollbackTest {
 
         private ReservationRequest createRequest(String originId) {
             List<String> domainIds = federation.getSpec().listDomainIds();
-            int lastIndex = (domainIds.indexOf(originId) + random.nextInt(1, domainIds.size())) % domainIds.size();
+            int lastIndex = (domainIds.indexOf(originId) + random.nextInt(revises ? 0 : 1, domainIds.size()))
+                    % domainIds.size();
             return ReservationRequest.newBuilder()
                     .setSource(FederationSpec.getSource(originId))
                     .setDestination(FederationSpec.getDestination(domainIds.get(lastIndex)))

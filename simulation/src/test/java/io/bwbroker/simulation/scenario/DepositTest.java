@@ -7,10 +7,14 @@ import static io.bwbroker.simulation.scenario.DepositScenario.createRequest;
 import static io.bwbroker.simulation.scenario.FeedScenario.START_S;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.config.DescriptorSerials;
 import io.bwbroker.core.model.feed.FeedSettings;
+import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DepositChunk;
@@ -28,17 +32,23 @@ import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.WriteOffResult;
 import io.bwbroker.simulation.check.ClientCall;
+import io.bwbroker.simulation.federation.AbstractGroup;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.FederationSpec;
+import io.bwbroker.simulation.federation.ReplicationGroup.Disk;
+import io.bwbroker.simulation.federation.SimulatedDomain;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What only one domain knows survives the loss of its disks. */
@@ -224,6 +234,87 @@ class DepositTest {
         deposits.releaseFeed("m1").getValue();
         assertThat(scenario.getCounts("b").getCreditCount()).isOne();
         scenario.finish();
+    }
+
+    /** The retry could take the other path, but z has the first attempt. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void retryOfALostRequestWaitsForItsFirstAttempt(boolean isGroup, boolean failsOver) {
+        Snapshot backup = scenario.createSnapshot("d0");
+        scenario.stop("a");
+        ReservationRequest request = createRequest("z", 1_000).build();
+        Map<String, ReservationRequest> requests = new TreeMap<>(Map.of("m1", request, "m2", request));
+        Supplier<List<Reservation>> sendRequest = () -> isGroup
+                ? deposits.reserveGroup("match", requests, Map.of()).getValue().getReservationsList()
+                : List.of(deposits.reserve("m1", request.toBuilder()).getValue());
+        Function<Reservation, ByteString> getAttempt = Reservation::getAttempt;
+        List<ByteString> expectedAttempts =
+                sendRequest.get().stream().map(getAttempt).toList();
+        scenario.stop("b");
+        scenario.stop("d0");
+        scenario.start("a");
+        restoreOriginWithForce(backup);
+
+        assertThat(sendRequest.get()).extracting(Reservation::getPhase).containsOnly(Phase.UNDECIDED);
+        assertThat(deposits.reserve("new", request.toBuilder()).getValue().getPhase())
+                .isEqualTo(Phase.CONFIRMED);
+        if (failsOver) {
+            SimulatedDomain origin = scenario.federation.getDomain("d0");
+            int index = origin.getLeader().getIndex();
+            origin.crash(index);
+            origin.restart(index, Disk.INTACT);
+        }
+        scenario.runForMs(10_000);
+        scenario.start("b");
+        scenario.finish();
+
+        assertThat(sendRequest.get()).extracting(getAttempt).isEqualTo(expectedAttempts);
+        assertThat(scenario.getCounts("z").getChargeCount()).isEqualTo(expectedAttempts.size() + 1);
+    }
+
+    /** z holds the first attempt, which commits only if b has received the decision. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retryOfALostRequestWaitsForItsHold(boolean isDecided) {
+        Snapshot backup = scenario.createSnapshot("d0");
+        scenario.stop("a");
+        scenario.dropSignals("b", isDecided ? "z" : "d0", isDecided ? Signal.Type.COMMIT : Signal.Type.HELD);
+        ReservationRequest.Builder request = createRequest("z", 1_000);
+        scenario.checker.reserve("d0", "match", request.build());
+        scenario.federation
+                .getScheduler()
+                .runUntil(() -> scenario.getCounts("z").getDecisionCount() > 0, 4_000);
+        scenario.runForMs(100);
+        List.of("b", "d0").forEach(scenario::stop);
+        scenario.deliverAllSignals();
+        scenario.start("a");
+        restoreOriginWithForce(backup);
+
+        assertThat(deposits.reserve("match", request).getValue().getPhase()).isEqualTo(Phase.UNDECIDED);
+        scenario.start("b");
+        scenario.finish();
+
+        assertThat(deposits.reserve("match", request).getValue().getPhase()).isEqualTo(Phase.CONFIRMED);
+        assertThat(scenario.getCounts("z").getChargeCount()).isOne();
+    }
+
+    @Test
+    void retryWithinTheOriginIsChargedOnce() {
+        Snapshot backup = scenario.createSnapshot("d0");
+        scenario.stop("a");
+        ReservationRequest request = createRequest("d0", 1_000).build();
+        Runnable sendRequest = () -> deposits.<Reservation>callBroker(
+                        "d0", (broker, callback) -> broker.reserve(CUSTOMER, "local", request, callback))
+                .getValue();
+        sendRequest.run();
+        scenario.stop("b");
+        restoreOriginWithForce(backup);
+        sendRequest.run();
+
+        scenario.start("a", "b");
+        scenario.finish();
+
+        assertThat(scenario.getCounts("d0").getChargeCount()).isOne();
     }
 
     @Test
@@ -584,6 +675,42 @@ class DepositTest {
         assertThat(deposits.getFeed("local").listBooked()).containsExactly(expected);
     }
 
+    /** b gets the later deposit before the origin has recovered the earlier one from a. A further restore may come in between. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laggingNeighbourGetsTheRecoveredDeposits(boolean isRestoredAgain) {
+        Snapshot backup = scenario.createSnapshot("d0");
+        deposits.dropDepositsTo("b");
+        Map<String, ReservationRequest> requests = new TreeMap<>();
+        ReservationRequest.Builder request = createRequest("d0", 10);
+        IntStream.range(0, 16).forEach(index -> request.putLabels("label" + index, "v".repeat(200)));
+        IntStream.range(0, 100).forEach(index -> requests.put("member" + index, request.build()));
+        GroupStatus expected =
+                deposits.reserveGroup("first", requests, Map.of()).getValue();
+        scenario.stop("a");
+        scenario.stop("d0");
+        deposits.dropDepositsTo();
+        restoreOriginWithForce(backup);
+        deposits.reserve("second", createRequest("d0", 1_000)).getValue();
+        if (isRestoredAgain) {
+            scenario.stop("d0");
+            scenario.start("a");
+            restoreOriginAndScanLast("b", backup);
+        } else {
+            scenario.start("a");
+        }
+        scenario.runForMs(10_000);
+
+        scenario.stop("a");
+        restoreOriginWithForce(backup);
+
+        assertThat(deposits.<GroupStatus>callBroker(
+                                "d0", (broker, callback) -> broker.getGroup(CUSTOMER, "first", callback))
+                        .getValue())
+                .isEqualTo(expected);
+        assertThat(deposits.getFeed("second").listBooked()).hasSize(1);
+    }
+
     /** The log position that follows the first request is the last one that the neighbours get. */
     @Test
     void lastDepositRevealsARollback() {
@@ -598,6 +725,38 @@ class DepositTest {
         scenario.runForMs(10_000);
 
         assertThat(deposits.getFeed("second").listBooked()).containsExactly(expected);
+    }
+
+    @Test
+    void neighbourStoresDepositsUpToItsQuota() {
+        Properties settings = new Properties();
+        settings.setProperty("bwbroker.maxDepositBytes", "4096");
+        RollbackScenario chain = new RollbackScenario(
+                FederationSpec.createChain(2, 1, RollbackScenario.CAPACITY_MBPS),
+                AbstractGroup::new,
+                BrokerOptions.fromProperties(settings, 1L << 30));
+        chain.runForMs(100);
+
+        for (int index = 0; index < 100; index++) {
+            if (index == 50) {
+                chain.stop("d1");
+                chain.start("d1");
+            }
+            assertThat(chain.await(chain.checker.reserve(
+                                    "d0",
+                                    "local" + index,
+                                    createRequest("d0", 1).build()))
+                            .getValue()
+                            .getPhase())
+                    .isEqualTo(Phase.CONFIRMED);
+        }
+
+        List<DepositChunk> stored = new History(
+                        chain.federation.getDomain("d1").getLeader().getDiskStore())
+                .listRows(Table.DEPOSIT_CHUNK, DepositChunk.parser());
+        assertThat(stored.stream().mapToInt(chunk -> chunk.getContent().size()).sum())
+                .isBetween(2_048, 4_096 + 1_024);
+        chain.finish();
     }
 
     @Test

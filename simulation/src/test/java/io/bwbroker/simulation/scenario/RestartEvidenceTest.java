@@ -6,8 +6,10 @@ import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.RecoveryReport.NeighbourState;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.config.DescriptorSerials;
+import io.bwbroker.core.model.names.Tokens;
 import io.bwbroker.proto.AddLink;
 import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.Credential;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.Link;
@@ -27,6 +29,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a domain of the chain d0, d1, d2 may trust its state after a restart or a restore. d1 owns l0, and d2 owns l1. */
@@ -434,6 +437,63 @@ class RestartEvidenceTest {
                 "d1", (node, callback) -> node.getBroker().changeConfig("operator", cut, callback))));
     }
 
+    /** The records across l1 are deferred while its owner is unheard, and block l0 until they are applied. */
+    @Test
+    void forcedResumeAppliesTheDeferredRecordsBeforeItAdmits() {
+        Snapshot backup = scenario.createSnapshot("d1");
+        IntStream.range(0, 300).forEach(index -> scenario.reserve("transit" + index, 1));
+        scenario.changeConfig(
+                "d1", ConfigChange.newBuilder().setAddSite(FederationSpec.createCapacity("studio", 1_000)));
+        scenario.runForMs(2_000);
+        scenario.stop("d2");
+        scenario.restore("d1", backup);
+        scenario.start("d1");
+        scenario.runForMs(3_000);
+
+        ClientCall<RecoveryReport> resume = scenario.checker.resume("d1", /* force= */ true);
+        ClientCall<Reservation> inbound =
+                scenario.checker.reserve("d0", "east", Scenario.createRequest("d0", "d1", 1_000));
+
+        assertThat(scenario.await(resume).getValue().blockedLinks()).isEmpty();
+        assertThat(reserve("d1", "west", "d0", 1_000).getValue().getPhase()).isEqualTo(Phase.CONFIRMED);
+        assertThat(scenario.await(inbound).getValue().getPhase()).isEqualTo(Phase.CONFIRMED);
+    }
+
+    /** d0 has an outdated position, and d2 the latest. Only a restore takes the tokens from the carrier's directory. */
+    @ParameterizedTest
+    @CsvSource({"d0, d2, false", "d2, d0, false", "d0, d2, true"})
+    void rollbackKeepsTheLatestOperatorTokens(String firstId, String secondId, boolean isRotatedAgain) {
+        Snapshot snapshot = scenario.createSnapshot("d1");
+        rotateOperatorToken("operator", "second");
+        scenario.stop("d0");
+        rotateOperatorToken("second", "third");
+        scenario.stop("d2");
+        scenario.rollBack("d1", snapshot);
+
+        scenario.start("d1", firstId);
+        scenario.runForMs(3_000);
+        if (isRotatedAgain) {
+            rotateOperatorToken("second", "fourth");
+        }
+        scenario.start(secondId);
+        scenario.runForMs(10_000);
+
+        assertThat(scenario.getRecovery("d1").configLost()).isTrue();
+        assertThat(listOperatorTokens()).containsExactly(createOperatorToken(isRotatedAgain ? "fourth" : "third"));
+    }
+
+    @Test
+    void restoreKeepsItsOwnOperatorTokens() {
+        Snapshot backup = scenario.createSnapshot("d1");
+        List<Credential> expected = listOperatorTokens();
+        rotateOperatorToken("operator", "second");
+
+        scenario.restore("d1", backup);
+        scenario.startAndResume("d1");
+
+        assertThat(listOperatorTokens()).isEqualTo(expected);
+    }
+
     @Test
     void siteOfConflictIsBlockedFromItsAddition() {
         Snapshot backup = scenario.createSnapshot("d1");
@@ -510,6 +570,29 @@ class RestartEvidenceTest {
         scenario.getGroup("d1").restore(backup, /* awaitsOperator= */ false);
         scenario.start("d1");
         scenario.runForMs(10_000);
+    }
+
+    private void rotateOperatorToken(String oldId, String newId) {
+        scenario.changeConfig("d1", ConfigChange.newBuilder().setAddCredential(createOperatorToken(newId)));
+        scenario.changeConfig("d1", ConfigChange.newBuilder().setRevokeCredential(oldId));
+        scenario.runForMs(100);
+    }
+
+    private List<Credential> listOperatorTokens() {
+        return scenario.federation
+                .getDomain("d1")
+                .getLeader()
+                .getBroker()
+                .getLocalView()
+                .getConfig()
+                .getCredentialsList();
+    }
+
+    private static Credential createOperatorToken(String id) {
+        return Credential.newBuilder()
+                .setId(id)
+                .setTokenSha256(Tokens.hashToken(id))
+                .build();
     }
 
     private static void assertUnavailable(ClientCall<?> call) {

@@ -23,6 +23,7 @@ import io.bwbroker.simulation.federation.SimulatedDomain;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A chain of domains with links of 20 Gbps, in which a test makes domains lose their state. */
@@ -42,7 +43,12 @@ final class RollbackScenario {
     }
 
     RollbackScenario(FederationSpec spec, Function<SimulatedDomain, ReplicationGroup> groupFactory) {
-        federation = new Federation(0, spec, BrokerOptions.DEFAULT, true);
+        this(spec, groupFactory, BrokerOptions.DEFAULT);
+    }
+
+    RollbackScenario(
+            FederationSpec spec, Function<SimulatedDomain, ReplicationGroup> groupFactory, BrokerOptions options) {
+        federation = new Federation(0, spec, options, true);
         checker = new RecoveryChecker(federation);
         lastId = spec.listDomainIds().getLast();
         federation.start(Conditions.createFaultless(1_000, 2_000), checker, groupFactory, Set.of());
@@ -142,9 +148,19 @@ final class RollbackScenario {
     }
 
     void rewriteBorderMessages(Consumer<BorderMessage.Builder> editor) {
+        rewriteBorderMessages(_ -> true, editor);
+    }
+
+    void rewriteBorderMessages(String senderId, Consumer<BorderMessage.Builder> editor) {
+        rewriteBorderMessages(senderId::equals, editor);
+    }
+
+    private void rewriteBorderMessages(Predicate<String> senderFilter, Consumer<BorderMessage.Builder> editor) {
         federation.getNetwork().setBorderRewriter(envelope -> {
             BorderMessage.Builder message = envelope.parseBorderMessage().toBuilder();
-            editor.accept(message);
+            if (senderFilter.test(envelope.from())) {
+                editor.accept(message);
+            }
             return new Envelope(
                     envelope.from(),
                     envelope.to(),

@@ -40,4 +40,9 @@ public record DomainDirectory(Path path) {
     public Path getUnrevokedTokenFile() {
         return path.resolve("unrevoked-token");
     }
+
+    /** Has the Raft term that the last restore has chosen. */
+    public Path getRestoreTermFile() {
+        return path.resolve("restore-term");
+    }
 }

@@ -26,8 +26,14 @@ public final class Deposits {
         return id / IDS_PER_EPOCH;
     }
 
-    /** Returns false for a request without an outcome, and for a single reservation across a border, which its receipts determine. */
+    /** Returns whether an answer with {@code reservation} depends on a deposit. Its commit deposits the earlier refusals, which no receipt has. */
     public static boolean isDeposited(Reservation reservation) {
+        return isDepositedWithOutcome(reservation)
+                || (hasOutcome(reservation) && reservation.getEarlierRefusalsCount() > 0);
+    }
+
+    /** Returns false for a request without an outcome, and for a single reservation across a border, which its receipts determine. */
+    public static boolean isDepositedWithOutcome(Reservation reservation) {
         return hasOutcome(reservation)
                 && (!hasReceipt(reservation)
                         || !reservation.getFeedId().isEmpty()

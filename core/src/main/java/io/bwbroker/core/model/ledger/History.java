@@ -1,5 +1,6 @@
 package io.bwbroker.core.model.ledger;
 
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -109,7 +110,12 @@ public record History(KeyValueView view) {
         return new CommitReader(view).findLiveHolds(reservationId, endsAfterS);
     }
 
-    /** Returns the next attempt records of committed attempts, released or not, whose hold passes {@code filter}. */
+    /** Returns the holds of the committed attempts of {@code reservationIds}, released or not. It omits those of format version 3 or earlier. */
+public List<Hold> findCommittedHolds(Set<String> reservationIds) {
+return new CommitReader(view).findCommittedHolds(reservationIds);
+}
+
+/** Returns the next attempt records of committed attempts, released or not, whose hold passes {@code filter}. */
     public Page<AttemptRecord> listAttemptRecords(ByteString cursor, Predicate<Hold> filter, int maxCount) {
         List<AttemptRecord> attemptRecords = new ArrayList<>();
         return new Page<>(
