@@ -19,8 +19,21 @@ A plain request has no deposit, so its retry is still a new request. `Reservatio
 | Refuse nothing while a neighbour is pending | No request that does not fit would get an answer beside a dead carrier, which is what `--force` is for. |
 | Release the returning commit | The carriers keep their fees, so a refused request would still cost money, and the first answer was 201. |
 
-**Left.** These are the documented risks of `--force`. The retry of a plain request gets 409 until the neighbour returns. If it is confirmed on another path, both attempts are charged,
-as `known-bugs/core/forced_resume_books_retry_twice.py` shows. Avoiding that needs a deposit of every request. Releasing the original needs a release without a reservation of its own, which was not attempted.
+**The retry of a plain request** could still be confirmed on another path, and both attempts were charged.
 
-**Tests.** `DepositTest.retryOfAGroupWaitsForTheNeighbourThatHasItsMember`, `depositedRequestIsUnavailableUntilItsNeighbourReturns` and `returnedCommitReplacesTheRefusalOfItsRetry`.
-On nodes, `test_forced_resume_keeps_outcomes_that_only_dead_neighbour_has` in `acceptance/test_deposits.py`.
+| Option | Verdict |
+| --- | --- |
+| Deposit every request | Every 201 would wait for a second neighbour. |
+| Release the original when it returns | The request would have two charges, and the customer would pay the fees of both. |
+| Ask the last domain | Chosen. Every path of a request ends there, so it has the first attempt, and if it is down nothing can be booked. |
+
+While a scan is pending, each `HOLD` carries `loss_time_ms`. `LostAttemptSearch` in the last domain looks for a hold or a charge of that request from before that time, and answers `UNREACHABLE` with the rule `lost_attempt`.
+The origin then leaves the request undecided and answers 503. The returning commit completes it. If the scans end without one, it is negotiated again. A lost reservation within the origin is discarded if its retry is confirmed, since nobody else has charged for it.
+
+**Cost.** Those holds wait for a pass over the last domain's charge summaries, 4 bytes a charge. One pass serves up to 512 holds. This was not measured.
+
+**Left.** A domain of an earlier release drops the field or ignores it, and has no other call that finds an attempt by its request: `known-bugs/upgrade/forced_resume_books_retry_twice.py`. The search skips charges of format version 3.
+A retry that is refused before it reaches the last domain gets 409 until the neighbour returns, which is the documented risk of `--force`.
+
+**Tests.** In `DepositTest`: `retryOfAGroupWaitsForTheNeighbourThatHasItsMember`, `depositedRequestIsUnavailableUntilItsNeighbourReturns`, `returnedCommitReplacesTheRefusalOfItsRetry`,
+`retryOfALostRequestWaitsForItsFirstAttempt`, `retryOfALostRequestWaitsForItsHold` and `retryWithinTheOriginIsChargedOnce`. On nodes, the tests of forced resumes in `acceptance/test_deposits.py`.

@@ -12,3 +12,8 @@
 `known-bugs/upgrade/old_neighbour_rejects_descriptor.py` and `restart_waits_for_old_neighbour.py` show both.
 
 **Test.** `DescriptorWithoutSerialTest`.
+
+**No fix is possible** for either within this release.
+
+- 92ab653 stores no position, and has no message that returns its records. It therefore sends the same to a domain with intact disks and to one that was rolled back, and serving by itself would oversell in the second case.
+- 92ab653 rejects a descriptor with `serial`, and the later releases reject one without it once they have imported a serial. One export cannot satisfy both, and an export for one recipient would be a new option.

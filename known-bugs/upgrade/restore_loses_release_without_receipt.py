@@ -1,4 +1,4 @@
-"""V1, M5: a restored origin does not recover a release that 92ab653 has made after the backup, and `resume` succeeds.
+"""V1, M5: a restored origin does not recover a release that 92ab653 has made after the backup, so `resume` needs --force.
 
 OLD_LAUNCHER is that of 92ab653. With --control, the release follows the upgrade, and so has a receipt.
 """
@@ -19,7 +19,9 @@ def run_test(old_launcher, is_control):
         federation.run_command(NEW_LAUNCHER, "carrier", "restore", backup_file, "--replace-data", "--domain", "a")
         federation.start_domains("a")
         resume = federation.run_command(NEW_LAUNCHER, "carrier", "resume", "--domain", "a", check=False)
-        return resume.returncode != 0 or federation.call_origin("GET", "reservations/match")["state"] == "released"
+        print(resume.stdout)
+        federation.call_operator("a", "POST", "resume", {"force": True})
+        return federation.call_origin("GET", "reservations/match")["state"] == "released"
 
 
 if __name__ == "__main__":

@@ -26,8 +26,8 @@ public final class Limits {
     /** The rule of the tombstone that replaces a written-off hold. */
     public static final String WRITE_OFF_RULE = "written_off";
 
-/** The rule with which the last domain reports an attempt of the same request that the origin has lost. */
-public static final String LOST_ATTEMPT_RULE = "lost_attempt";
+    /** The rule with which the last domain reports an attempt of the same request that the origin has lost. */
+    public static final String LOST_ATTEMPT_RULE = "lost_attempt";
 
     public static final int MAX_REFUND_TIERS = 16;
     public static final int MAX_DETAIL_LENGTH = 512;

@@ -520,7 +520,8 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     public void resumeAdmission(String actor, boolean force, Consumer<Reply<RecoveryReport>> callback) {
         handleCall(callback, (leader, call) -> {
             leader.recovery.resumeAdmission(actor, force);
-leader.recovery.runWhenResumed(() -> call.completeAfterBarrier(new Reply.Success<>(leader.recovery.createReport())));
+            leader.recovery.runWhenResumed(
+                    () -> call.completeAfterBarrier(new Reply.Success<>(leader.recovery.createReport())));
         });
     }
 

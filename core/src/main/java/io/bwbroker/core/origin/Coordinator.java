@@ -1,6 +1,5 @@
 package io.bwbroker.core.origin;
 
-import io.bwbroker.core.state.RecoveryStates;
 import com.google.common.collect.ImmutableMultimap;
 import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
@@ -22,6 +21,7 @@ import io.bwbroker.core.state.DecisionFactory;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Outbox;
+import io.bwbroker.core.state.RecoveryStates;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.SignalBatches;
 import io.bwbroker.core.state.StoreReader;
@@ -167,23 +167,28 @@ public final class Coordinator implements OriginListener {
     }
 
     /** Returns whether {@code refusal} only shows that the request has an earlier attempt, which a scan may return. */
-boolean reportsLostAttempt(Refusal refusal) {
-return refusal.getRule().equals(Limits.LOST_ATTEMPT_RULE) && refusal.getReason() == Refusal.Reason.UNREACHABLE
-&& RecoveryStates.hasPendingScans(state.getHeaderView().getRecovery());
-}
+    boolean reportsLostAttempt(Refusal refusal) {
+        return refusal.getRule().equals(Limits.LOST_ATTEMPT_RULE)
+                && refusal.getReason() == Refusal.Reason.UNREACHABLE
+                && RecoveryStates.hasPendingScans(state.getHeaderView().getRecovery());
+    }
 
-/** Ends the operation of the request with {@code reservationKey} if it only waits for its lost attempt. */
-void removeIfAwaitingLostAttempt(ByteString reservationKey) {
-if (!isInProgress(reservationKey)) { membersByKey.remove(reservationKey); }
-}
+    /** Ends the operation of the request with {@code reservationKey} if it only waits for its lost attempt. */
+    void removeIfAwaitingLostAttempt(ByteString reservationKey) {
+        if (!isInProgress(reservationKey)) {
+            membersByKey.remove(reservationKey);
+        }
+    }
 
-/** Returns whether the reservation has an operation that does more than wait for a lost attempt. */
-boolean isInProgress(ByteString reservationKey) {
-Operation operation = findOperation(reservationKey);
-return operation != null && !(operation instanceof Transaction.Member member && member.getTransaction().awaitsLostAttempt());
-}
+    /** Returns whether the reservation has an operation that does more than wait for a lost attempt. */
+    boolean isInProgress(ByteString reservationKey) {
+        Operation operation = findOperation(reservationKey);
+        return operation != null
+                && !(operation instanceof Transaction.Member member
+                        && member.getTransaction().awaitsLostAttempt());
+    }
 
-/** Returns what a read of {@code reservation} must wait for, because a client may already have seen its next phase. */
+    /** Returns what a read of {@code reservation} must wait for, because a client may already have seen its next phase. */
     @Nullable
     Operation findUncertainOperation(Reservation reservation) {
         resumer.resumeDecided(reservation);

@@ -39,12 +39,14 @@ public record ReservationRebuilder(Coordinator coordinator) {
     }
 
     /** Returns whether the request of {@code local} has been confirmed with another attempt. */
-public boolean isConfirmedAgain(LocalAttempt local) {
-Reservation reservation = findReservation(local, local.attempt().getRequestId());
-return reservation != null && Reservations.wasConfirmed(reservation) && !reservation.getAttempt().equals(local.key());
-}
+    public boolean isConfirmedAgain(LocalAttempt local) {
+        Reservation reservation = findReservation(local, local.attempt().getRequestId());
+        return reservation != null
+                && Reservations.wasConfirmed(reservation)
+                && !reservation.getAttempt().equals(local.key());
+    }
 
-/** Returns why the reservation cannot be written yet, or null. A backup needs its primary only if {@code awaitsPrimary}. */
+    /** Returns why the reservation cannot be written yet, or null. A backup needs its primary only if {@code awaitsPrimary}. */
     public @Nullable String findConflict(
             LocalAttempt local, CommitReceipt receipt, boolean awaitsPrimary, boolean toleratesMissing) {
         if (coordinator.isInProgress(createKey(local, local.attempt().getRequestId()))) {
@@ -74,7 +76,7 @@ return reservation != null && Reservations.wasConfirmed(reservation) && !reserva
     public LogRecord.Builder createRecord(
             LocalAttempt local, CommitReceipt receipt, AttemptRecord attemptRecord, ReleaseReceipt release) {
         Reservation reservation = findReservation(local, local.attempt().getRequestId());
-coordinator.removeIfAwaitingLostAttempt(createKey(local, local.attempt().getRequestId()));
+        coordinator.removeIfAwaitingLostAttempt(createKey(local, local.attempt().getRequestId()));
         if (reservation == null
                 || reservation.getPhase() == Reservation.Phase.UNDECIDED
                 || (reservation.getPhase() == Reservation.Phase.REFUSED

@@ -1,6 +1,5 @@
 package io.bwbroker.core.origin;
 
-import io.bwbroker.core.state.RecoveryStates;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.feed.Reservations;
@@ -9,6 +8,7 @@ import io.bwbroker.core.model.ledger.Page;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.RecoveryStates;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.Group;
@@ -47,9 +47,13 @@ final class Resumer {
     /** Unless {@code newAdmitting}, only the holds of undecided requests are resolved, and no new attempt starts. */
     void resumeAll(boolean newAdmitting, Predicate<Reservation> mayBeRecovered) {
         admitting = newAdmitting;
-if (!RecoveryStates.hasPendingScans(coordinator.getState().getHeaderView().getRecovery())) {
-coordinator.getState().getOpenReservations().forEach(open -> coordinator.removeIfAwaitingLostAttempt(Reservations.createKey(open)));
-}
+        if (!RecoveryStates.hasPendingScans(
+                coordinator.getState().getHeaderView().getRecovery())) {
+            coordinator
+                    .getState()
+                    .getOpenReservations()
+                    .forEach(open -> coordinator.removeIfAwaitingLostAttempt(Reservations.createKey(open)));
+        }
         Map<ByteString, LocalAttempt> attemptsByKey = new HashMap<>();
         for (LocalAttempt local : coordinator.getParticipant().listOwnAttempts()) {
             attemptsByKey.put(

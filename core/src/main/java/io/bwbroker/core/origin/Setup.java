@@ -1,16 +1,16 @@
 package io.bwbroker.core.origin;
 
-import io.bwbroker.core.signalling.SignalValidator;
-import io.bwbroker.core.state.RecoveryStates;
-import io.bwbroker.proto.StateHeaderOrBuilder;
-import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.signalling.ReceiptSealer;
+import io.bwbroker.core.signalling.SignalValidator;
+import io.bwbroker.core.state.RecoveryStates;
+import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
+import io.bwbroker.proto.StateHeaderOrBuilder;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -96,8 +96,12 @@ abstract class Setup extends Negotiation {
             case BLOCKED -> onRefusal(signal.getRefusal(), false);
             case REFUSED, PROBE_REFUSED -> onRefusal(signal.getRefusal(), true);
             case UNREACHABLE -> {
-if (coordinator.reportsLostAttempt(signal.getRefusal())) { refuseRequest(signal.getRefusal(), true); } else { onUnreachable(signal.getRefusal()); }
-}
+                if (coordinator.reportsLostAttempt(signal.getRefusal())) {
+                    refuseRequest(signal.getRefusal(), true);
+                } else {
+                    onUnreachable(signal.getRefusal());
+                }
+            }
             case CLEAR -> onProbeAnswer(signal);
             case BUSY -> {
                 if (hold != null && hold.local.key().equals(signal.getAttempt())) {
@@ -209,17 +213,22 @@ if (coordinator.reportsLostAttempt(signal.getRefusal())) { refuseRequest(signal.
                     true);
             return;
         }
-        hold = new OpenSignal(coordinator, addLossTime(local), Signal.Type.HOLD); }
+        hold = new OpenSignal(coordinator, addLossTime(local), Signal.Type.HOLD);
+    }
 
-/** After a forced resume, the request may be the retry of one that only a pending neighbour can return. */
-private LocalAttempt addLossTime(LocalAttempt local) {
-StateHeaderOrBuilder header = coordinator.getState().getHeaderView();
-if (!RecoveryStates.hasPendingScans(header.getRecovery()) || local.isLast() || reservation.getRequest().getReroute()) {
-return local;
-}
-AttemptContext context = local.context().toBuilder().setLossTimeMs(header.getIncarnation()).build();
-return context.getSerializedSize() <= SignalValidator.MAX_CONTEXT_BYTES ? local.withContext(context) : local;
-}
+    /** After a forced resume, the request may be the retry of one that only a pending neighbour can return. */
+    private LocalAttempt addLossTime(LocalAttempt local) {
+        StateHeaderOrBuilder header = coordinator.getState().getHeaderView();
+        if (!RecoveryStates.hasPendingScans(header.getRecovery())
+                || local.isLast()
+                || reservation.getRequest().getReroute()) {
+            return local;
+        }
+        AttemptContext context = local.context().toBuilder()
+                .setLossTimeMs(header.getIncarnation())
+                .build();
+        return context.getSerializedSize() <= SignalValidator.MAX_CONTEXT_BYTES ? local.withContext(context) : local;
+    }
 
     private void abortHold() {
         if (hold != null) {

@@ -64,7 +64,7 @@ final class Transaction {
 
         /** Rule 6: a state that is lost, or a leader of an earlier release, may have answered "confirmed". */
         boolean mayBeConfirmed() {
-            return inherited && reservation.getPhase() == Phase.COMMITTING;
+            return awaitsLostAttempt || (inherited && reservation.getPhase() == Phase.COMMITTING);
         }
 
         @Override
@@ -148,7 +148,7 @@ final class Transaction {
     private Runnable abortAction = () -> {};
 
     private boolean inherited;
-private boolean awaitsLostAttempt;
+    private boolean awaitsLostAttempt;
     private int committedCount;
     /** By attempt. Created on first use, because a plain setup has none. */
     private @Nullable Multimap<ByteString, Disruption> deferredOutages;
@@ -205,11 +205,11 @@ private boolean awaitsLostAttempt;
     }
 
     /** Returns whether the negotiation has ended without an outcome, because the last domain has an attempt that this origin has lost. */
-boolean awaitsLostAttempt() {
-return awaitsLostAttempt;
-}
+    boolean awaitsLostAttempt() {
+        return awaitsLostAttempt;
+    }
 
-boolean isDecided() {
+    boolean isDecided() {
         return members.getFirst().reservation.getPhase() != Phase.UNDECIDED;
     }
 
@@ -542,12 +542,14 @@ boolean isDecided() {
     /** Rule 7: the refusal is durable before the client sees it. {@code byOrigin} means that no domain has recorded it. */
     void refuse(Member cause, Reservation refused, boolean byOrigin) {
         abortAction.run();
-awaitsLostAttempt = coordinator.reportsLostAttempt(refused.getRefusal());
-if (awaitsLostAttempt) {
-abortAction = () -> {};
-if (permit != null) { permit.release(); }
-return;
-}
+        awaitsLostAttempt = coordinator.reportsLostAttempt(refused.getRefusal());
+        if (awaitsLostAttempt) {
+            abortAction = () -> {};
+            if (permit != null) {
+                permit.release();
+            }
+            return;
+        }
         log.appendAtomically(() -> {
                     for (Member member : members) {
                         member.reservation = member == cause

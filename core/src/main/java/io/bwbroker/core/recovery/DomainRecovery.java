@@ -326,7 +326,8 @@ final class DomainRecovery {
         if (record.hasDepositChunk()) {
             return deposits.adoptChunk(record.getDepositChunk(), local -> adoptRecord(neighbourId, local));
         }
-        if (adopter.isKnown(record)) { return !adopter.lacksUnsignedRelease(record, neighbourId);
+        if (adopter.isKnown(record)) {
+            return !adopter.lacksUnsignedRelease(record, neighbourId);
         }
         VerifiedRecord verified = records.verifyRecord(record, neighbourId);
         if (verified != null) {

@@ -1,10 +1,10 @@
 package io.bwbroker.core.recovery;
 
-import io.bwbroker.core.api.BrokerEnvironment;
-import io.bwbroker.core.api.Limits;
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.codec.AttemptSignal;
 import io.bwbroker.core.model.codec.DecodedAttempt;
 import io.bwbroker.core.signalling.Participant;
@@ -68,8 +68,10 @@ final class LostAttemptSearch {
         // First, so that a hold which commits during the read is not missed.
         state.getHolds().getLoggedHolds().forEach(hold -> addAttempt(firstArrivalsMs, hold.getAttempt()));
         reader.readHistory(history -> history.findCommittedHolds(reservationIds), holds -> {
-            holds.forEach(hold -> addAttempt(firstArrivalsMs, LocalAttempt.parseStored(hold.getAttempt(), state.getDomainId())));
-            batch.forEach(hold -> finishSearch(hold, firstArrivalsMs.getOrDefault(hold.local.getReservationId(), Long.MAX_VALUE)));
+            holds.forEach(hold ->
+                    addAttempt(firstArrivalsMs, LocalAttempt.parseStored(hold.getAttempt(), state.getDomainId())));
+            batch.forEach(hold ->
+                    finishSearch(hold, firstArrivalsMs.getOrDefault(hold.local.getReservationId(), Long.MAX_VALUE)));
             reading = false;
             startSearch();
         });
@@ -84,7 +86,9 @@ final class LostAttemptSearch {
                     Signal.newBuilder()
                             .setType(Signal.Type.UNREACHABLE)
                             .setAttempt(local.key())
-                            .setRefusal(local.createRefusal(Refusal.Reason.UNREACHABLE, "the origin has lost an earlier attempt of this request")
+                            .setRefusal(local.createRefusal(
+                                            Refusal.Reason.UNREACHABLE,
+                                            "the origin has lost an earlier attempt of this request")
                                     .setRule(Limits.LOST_ATTEMPT_RULE))
                             .build());
         } else {

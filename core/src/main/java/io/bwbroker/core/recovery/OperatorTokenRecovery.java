@@ -32,8 +32,11 @@ record OperatorTokenRecovery(ConfigChanges changes, ReceiptSealer sealer) {
         }
         List<Credential> expected = new ArrayList<>(tokens.getCredentialsList());
         for (long seq = changes.state().getHeaderView().getConfigChangeCount(); seq > 0; seq--) {
-            ConfigChangeEntry entry = Objects.requireNonNull(
-                    changes.log().find(Table.CONFIG_CHANGE.createKey(seq), ConfigChangeEntry.parser()));
+            ConfigChangeEntry entry = changes.log().find(Table.CONFIG_CHANGE.createKey(seq), ConfigChangeEntry.parser());
+if (entry == null) {
+// It is not durable yet, so its call has no answer.
+continue;
+}
             if (entry.getTimeMs() <= position.getConfigChangeTimeMs()) {
                 break;
             }

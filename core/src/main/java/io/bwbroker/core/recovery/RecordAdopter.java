@@ -75,15 +75,18 @@ record RecordAdopter(
     }
 
     /** Returns whether {@code record} shows a release that 92ab653 has made without a receipt, and that this domain lacks. */
-boolean lacksUnsignedRelease(BorderRecord record, String neighbourId) {
-AttemptRecord stored = record.getReleaseTimesSCount() == 0 ? null : log.findAttemptRecord(record.getAttempt());
-// A termination or a replacement frees an allocation without this domain's receipt too.
-return stored != null && stored.getHold().getDownstreamDomain().equals(neighbourId)
-&& stored.getCommitReceiptsCount() == 0 && !stored.hasReleasedAtS()
-&& record.getDisruptionsCount() == 0 && record.getExtraCreditsMicrosCount() == 0;
-}
+    boolean lacksUnsignedRelease(BorderRecord record, String neighbourId) {
+        AttemptRecord stored = record.getReleaseTimesSCount() == 0 ? null : log.findAttemptRecord(record.getAttempt());
+        // A termination or a replacement frees an allocation without this domain's receipt too.
+        return stored != null
+                && stored.getHold().getDownstreamDomain().equals(neighbourId)
+                && stored.getCommitReceiptsCount() == 0
+                && !stored.hasReleasedAtS()
+                && record.getDisruptionsCount() == 0
+                && record.getExtraCreditsMicrosCount() == 0;
+    }
 
-/**
+    /**
      * Returns what prevents the adoption for now, or null if nothing remains to be done.
      *
      * @param unscannedNeighbours those that may still return a reservation or a release that {@code record} depends on
@@ -96,12 +99,19 @@ return stored != null && stored.getHold().getDownstreamDomain().equals(neighbour
         if (existing != null && !isReleaseMissing(existing, record)) {
             return null;
         }
-        if (existing == null && local.getDomainCount() == 1 && !record.isReleased() && !record.receipt().hasContext() && reservations.isConfirmedAgain(local)) {
-// No other domain has charged for it, so the retry takes its place.
-environment.logEvent("request_id_reused", local.getReservationId(), "the recovered attempt " + local.getAttemptId() + " is discarded, because its retry is confirmed");
-return null;
-}
-Reservation ended = existing == null && local.isOrigin() && !record.isReleased()
+        if (existing == null
+                && local.getDomainCount() == 1
+                && !record.isReleased()
+                && !record.receipt().hasContext()
+                && reservations.isConfirmedAgain(local)) {
+            // No other domain has charged for it, so the retry takes its place.
+            environment.logEvent(
+                    "request_id_reused",
+                    local.getReservationId(),
+                    "the recovered attempt " + local.getAttemptId() + " is discarded, because its retry is confirmed");
+            return null;
+        }
+        Reservation ended = existing == null && local.isOrigin() && !record.isReleased()
                 ? reservations.findWrittenOff(local)
                 : null;
         Disruption depositedWriteOff = ended == null ? null : Reservations.findWriteOff(List.of(ended));

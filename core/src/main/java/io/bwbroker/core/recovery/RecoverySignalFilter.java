@@ -30,7 +30,7 @@ final class RecoverySignalFilter implements SignalFilter {
     private final CommitRelay relay;
     private final SiblingSearch siblings;
     private final ReleaseSearch releases;
-private final LostAttemptSearch lostAttempts;
+    private final LostAttemptSearch lostAttempts;
     private final SessionTable sessions;
     private final LeaderLog log;
     private final BrokerEnvironment environment;
@@ -47,7 +47,9 @@ private final LostAttemptSearch lostAttempts;
             CommitTracer tracer,
             CommitRelay relay,
             SiblingSearch siblings,
-            ReleaseSearch releases, LostAttemptSearch lostAttempts, SessionTable sessions) {
+            ReleaseSearch releases,
+            LostAttemptSearch lostAttempts,
+            SessionTable sessions) {
         this.sessions = sessions;
         this.records = records;
         this.adopter = adopter;
@@ -58,7 +60,7 @@ private final LostAttemptSearch lostAttempts;
         this.relay = relay;
         this.siblings = siblings;
         this.releases = releases;
-this.lostAttempts = lostAttempts;
+        this.lostAttempts = lostAttempts;
         log = adopter.log();
         environment = adopter.environment();
         participant = adopter.participant();
@@ -69,7 +71,7 @@ this.lostAttempts = lostAttempts;
     public boolean interceptSignal(LocalAttempt local, AttemptSignal signal, boolean active) {
         return switch (signal.type()) {
             case HOLD -> interceptAdmission(local) || (!active && lostAttempts.interceptHold(local, signal));
-case PROBE, QUOTE -> interceptAdmission(local);
+            case PROBE, QUOTE -> interceptAdmission(local);
             case COMMIT -> active ? releases.awaitReplacedRelease(local) : interceptCommit(local, signal.toMessage());
             case INQUIRE -> local.isOrigin() && !active && interceptPresumption(local);
             case RECOVER -> !local.isOrigin() && !active && interceptPresumption(local);

@@ -142,7 +142,17 @@ public final class RollbackGuard implements SignalFilter {
                 this::resumeReservations,
                 rollbackListener);
         filter = new RecoverySignalFilter(
-                records, adopter, recovery, detector, calls, tracer, relay, siblings, releases, new LostAttemptSearch(state, reader, environment, participant), sessions);
+                records,
+                adopter,
+                recovery,
+                detector,
+                calls,
+                tracer,
+                relay,
+                siblings,
+                releases,
+                new LostAttemptSearch(state, reader, environment, participant),
+                sessions);
         announcedProgress = describeProgress();
     }
 

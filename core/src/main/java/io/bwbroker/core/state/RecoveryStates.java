@@ -30,11 +30,11 @@ public final class RecoveryStates {
     }
 
     /** Returns whether a neighbour may still return a record. */
-public static boolean hasPendingScans(RecoveryState state) {
-return state.getScansCount() > 0;
-}
+    public static boolean hasPendingScans(RecoveryState state) {
+        return state.getScansCount() > 0;
+    }
 
-/** Returns whether the domain may accept tokens that it had revoked. */
+    /** Returns whether the domain may accept tokens that it had revoked. */
     public static boolean hasLostConfig(RecoveryState state) {
         return state.getSuspended() && state.getLostConfigVersion() > 0;
     }

@@ -43,7 +43,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -241,21 +240,24 @@ class DepositTest {
     @CsvSource({"false, false", "false, true", "true, false", "true, true"})
     void retryOfALostRequestWaitsForItsFirstAttempt(boolean isGroup, boolean failsOver) {
         Snapshot backup = scenario.createSnapshot("d0");
-        scenario.stop("a");
+        scenario.federation.getNetwork().setCut("d0", "a", true);
         ReservationRequest request = createRequest("z", 1_000).build();
         Map<String, ReservationRequest> requests = new TreeMap<>(Map.of("m1", request, "m2", request));
         Supplier<List<Reservation>> sendRequest = () -> isGroup
                 ? deposits.reserveGroup("match", requests, Map.of()).getValue().getReservationsList()
                 : List.of(deposits.reserve("m1", request.toBuilder()).getValue());
-        Function<Reservation, ByteString> getAttempt = Reservation::getAttempt;
+
         List<ByteString> expectedAttempts =
-                sendRequest.get().stream().map(getAttempt).toList();
+                sendRequest.get().stream().map(Reservation::getAttempt).toList();
         scenario.stop("b");
         scenario.stop("d0");
-        scenario.start("a");
+        scenario.federation.getNetwork().setCut("d0", "a", false);
         restoreOriginWithForce(backup);
 
-        assertThat(sendRequest.get()).extracting(Reservation::getPhase).containsOnly(Phase.UNDECIDED);
+        assertUnavailable(
+                isGroup
+                        ? deposits.reserveGroup("match", requests, Map.of())
+                        : deposits.reserve("m1", request.toBuilder()));
         assertThat(deposits.reserve("new", request.toBuilder()).getValue().getPhase())
                 .isEqualTo(Phase.CONFIRMED);
         if (failsOver) {
@@ -268,7 +270,7 @@ class DepositTest {
         scenario.start("b");
         scenario.finish();
 
-        assertThat(sendRequest.get()).extracting(getAttempt).isEqualTo(expectedAttempts);
+        assertThat(sendRequest.get()).extracting(Reservation::getAttempt).isEqualTo(expectedAttempts);
         assertThat(scenario.getCounts("z").getChargeCount()).isEqualTo(expectedAttempts.size() + 1);
     }
 
@@ -277,7 +279,7 @@ class DepositTest {
     @ValueSource(booleans = {false, true})
     void retryOfALostRequestWaitsForItsHold(boolean isDecided) {
         Snapshot backup = scenario.createSnapshot("d0");
-        scenario.stop("a");
+        scenario.federation.getNetwork().setCut("d0", "a", true);
         scenario.dropSignals("b", isDecided ? "z" : "d0", isDecided ? Signal.Type.COMMIT : Signal.Type.HELD);
         ReservationRequest.Builder request = createRequest("z", 1_000);
         scenario.checker.reserve("d0", "match", request.build());
@@ -287,10 +289,10 @@ class DepositTest {
         scenario.runForMs(100);
         List.of("b", "d0").forEach(scenario::stop);
         scenario.deliverAllSignals();
-        scenario.start("a");
+        scenario.federation.getNetwork().setCut("d0", "a", false);
         restoreOriginWithForce(backup);
 
-        assertThat(deposits.reserve("match", request).getValue().getPhase()).isEqualTo(Phase.UNDECIDED);
+        assertUnavailable(deposits.reserve("match", request));
         scenario.start("b");
         scenario.finish();
 

@@ -1,9 +1,5 @@
 package io.bwbroker.core.model.ledger;
 
-import java.util.function.IntPredicate;
-import java.util.function.Consumer;
-import java.util.ArrayList;
-import java.util.HashSet;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
@@ -22,13 +18,17 @@ import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.IndexBucket;
 import io.bwbroker.proto.LedgerCheckpoint;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -138,29 +138,36 @@ final class CommitReader {
     }
 
     List<Hold> findCommittedHolds(Set<String> reservationIds) {
-Set<Integer> expectedHashes = new HashSet<>();
-reservationIds.forEach(id -> expectedHashes.add(id.hashCode()));
-List<Hold> holds = new ArrayList<>();
-scanSummaries(0, summary -> {
-visitRows(summary, expectedHashes::contains, row -> holds.add(readHold(row).toHold()));
-return true;
-});
-holds.removeIf(hold -> !reservationIds.contains(hold.getAllocation().getReservationId()));
-return holds;
-}
+        Set<Integer> expectedHashes = new HashSet<>();
+        reservationIds.forEach(id -> expectedHashes.add(id.hashCode()));
+        List<Hold> holds = new ArrayList<>();
+        scanSummaries(0, summary -> {
+            visitRows(
+                    summary,
+                    expectedHashes::contains,
+                    row -> holds.add(readHold(row).toHold()));
+            return true;
+        });
+        holds.removeIf(hold -> !reservationIds.contains(hold.getAllocation().getReservationId()));
+        return holds;
+    }
 
-/** Visits the index rows of the charges in {@code summary} whose reservation ID has a hash that passes {@code hashFilter}. */
-private void visitRows(ChargeSummary summary, IntPredicate hashFilter, Consumer<long[]> visitor) {
-ByteBuffer hashes = summary.getReservationHashes().asReadOnlyByteBuffer();
-for (long seq = summary.getFirstSeq(); hashes.hasRemaining(); seq++) {
-if (hashFilter.test(hashes.getInt())) {
-visitor.accept(Objects.requireNonNull(Index.CHARGES.findRow(readBucket(summary), seq)));
-}
-}
-}
+    /** Visits the index rows of the charges in {@code summary} whose reservation ID has a hash that passes {@code hashFilter}. */
+    private void visitRows(ChargeSummary summary, IntPredicate hashFilter, Consumer<long[]> visitor) {
+        ByteBuffer hashes = summary.getReservationHashes().asReadOnlyByteBuffer();
+        for (long seq = summary.getFirstSeq(); hashes.hasRemaining(); seq++) {
+            if (hashFilter.test(hashes.getInt())) {
+                visitor.accept(Objects.requireNonNull(Index.CHARGES.findRow(readBucket(summary), seq)));
+            }
+        }
+    }
 
-private void addLedgerHolds(ChargeSummary summary, int hash, long endsAfterS, Set<Hold> holds) {
-        visitRows(summary, other -> other == hash, row -> { if (isLive(row, endsAfterS)) { holds.add(readHold(row).toHold()); } });
+    private void addLedgerHolds(ChargeSummary summary, int hash, long endsAfterS, Set<Hold> holds) {
+        visitRows(summary, other -> other == hash, row -> {
+            if (isLive(row, endsAfterS)) {
+                holds.add(readHold(row).toHold());
+            }
+        });
     }
 
     /** An allocation of format version 1 names no attempt, so all attempt records of its origin are read. */

@@ -1,6 +1,5 @@
 package io.bwbroker.core.model.ledger;
 
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -25,6 +24,7 @@ import io.bwbroker.proto.Termination;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -111,11 +111,11 @@ public record History(KeyValueView view) {
     }
 
     /** Returns the holds of the committed attempts of {@code reservationIds}, released or not. It omits those of format version 3 or earlier. */
-public List<Hold> findCommittedHolds(Set<String> reservationIds) {
-return new CommitReader(view).findCommittedHolds(reservationIds);
-}
+    public List<Hold> findCommittedHolds(Set<String> reservationIds) {
+        return new CommitReader(view).findCommittedHolds(reservationIds);
+    }
 
-/** Returns the next attempt records of committed attempts, released or not, whose hold passes {@code filter}. */
+    /** Returns the next attempt records of committed attempts, released or not, whose hold passes {@code filter}. */
     public Page<AttemptRecord> listAttemptRecords(ByteString cursor, Predicate<Hold> filter, int maxCount) {
         List<AttemptRecord> attemptRecords = new ArrayList<>();
         return new Page<>(
