@@ -5,7 +5,8 @@ from acceptance.cluster import start_processes
 from acceptance.operator_calls import call_operator, declare_outage, withdraw_outage
 from acceptance.test_data_loss import DataLossTestCase
 from acceptance.times import wait_until
-from acceptance.topology import Json
+from acceptance.topologies import create_topology
+from acceptance.topology import Json, create_domain, create_link
 
 
 class DepositTest(DataLossTestCase):
@@ -48,6 +49,23 @@ class DepositTest(DataLossTestCase):
         self.assertEqual(call_operator(self.origin, "GET", "outages/cut").body, cut)
         self.assertEqual(call_operator(self.origin, "GET", "outages/works").status, 404)
 
+    def test_restore_keeps_release_by_write_off(self) -> None:
+        self.assertEqual(self.put_until_final("match", destination="site-d").status, 201)
+        with self.restore_afterwards("a"):
+            self.cluster.list_nodes("d")[0].kill_process()
+            write_off = {"neighbour": "d", "reason": "insolvent"}
+            wait_until(
+                "the write-off ends",
+                lambda: call_operator(self.origin, "POST", "write-offs", write_off).status == 200,
+                30,
+            )
+            expected = self.origin.call_until_final("DELETE", "match").body
+        start_processes(self.cluster.list_nodes("d"))
+        self.wait_for_state("a", "serving")
+
+        wait_until("d has released the feed", lambda: not self.cluster.domains["d"].read_listing("allocations"))
+        wait_until("the release is as before", lambda: self.origin.call_until_final("GET", "match").body == expected)
+
     def test_forced_resume_keeps_outcomes_that_only_dead_neighbour_has(self) -> None:
         group = {"reservations": [self.create_body(request_id="member", destination="site-d")]}
         with self.restore_afterwards("a"):
@@ -69,3 +87,30 @@ class DepositTest(DataLossTestCase):
         start_processes(self.cluster.list_nodes("d"))
         self.assertEqual(self.call_origin("PUT", "groups/match", group).body, confirmed_group.body)
         wait_until("the plain reservation is back", lambda: self.put_once("plain", destination="site-d").status == 201)
+
+
+class LostRetryTest(DataLossTestCase):
+    topology = create_topology(
+        [create_domain(domain_id, 1, 1000, 1000) for domain_id in "abcd"],
+        [create_link(f"{a}-{b}", a, b, b, 100_000) for a, b in ("ab", "bc", "ad", "dc")],
+    )
+
+    def test_forced_resume_books_no_retry_on_another_path(self) -> None:
+        with self.restore_afterwards("a"):
+            expected = self.put_until_final("match").body
+            (transit,) = self.cluster.list_nodes(expected["hops"][1]["domain"])
+            transit.kill_process()
+        wait_until(
+            "a has scanned the other neighbour",
+            lambda: "recovered" in [row["state"] for row in self.get_recovery("a")["neighbours"]],
+            30,
+        )
+        self.run_carrier_command("a", "resume", "--force", "--wait", 0)
+
+        self.assertEqual(self.put_until_final("other").status, 201)
+        self.assertEqual(
+            self.origin.send_once("PUT", "/v1/reservations/match", self.token, self.create_body()).status, 503
+        )
+        start_processes([transit])
+        self.assertEqual(self.put_until_final("match").body, expected)
+        self.assertEqual(len(self.cluster.domains["c"].read_listing("charges")), 2)

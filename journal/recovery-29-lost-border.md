@@ -20,3 +20,4 @@
 
 A model tester of this fix found a cost. An outdated position can list a neighbour whose border was opened and closed after the backup, and the domain then waits for it until `--force`.
 That was kept, since such a neighbour may have records.
+`RestartEvidenceTest.recoveryWaitsForBorderThatWasOpenedAndClosed` shows that such a neighbour has the only copy of a charge and its credit, and that the repeated import ends the wait.

@@ -13,7 +13,7 @@
 **Test.** `acceptance.test_upgrade.ReleaseWithoutReceiptsTest`.
 
 **Second attempt.** That release was also lost in silence: `resume` succeeded with the reservation booked. `RecordAdopter.lacksUnsignedRelease` now makes such a record `unverified`, so `resume` fails and names it.
-`DishonestRecoveryTest` keeps a neighbour from inventing a release, and `known-bugs/upgrade/restore_loses_release_without_receipt.py` shows what remains after `--force`.
+`known-bugs/upgrade/restore_loses_release_without_receipt.py` shows what remains after `--force`.
 
 **No fix is possible** if the domain has lost that release before it ran a later release. Nothing that it has signed then depends on the release, so the downstream record is the same as that of a neighbour that has made the release up.
 Adopting it would let any neighbour end and backdate a reservation. If the domain was upgraded before the loss, a pass that seals and deposits a receipt for each old release would help. It was not written, because a backup after the upgrade has the same effect.

@@ -225,6 +225,8 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 new TerminationHandler(state, reader, environment, coordinator.getParticipant(), notices);
         OutageHandler outages = new OutageHandler(state, reader, environment, configChanges, notices);
         coordinator.addResumeListener(terminations::resumeTerminations);
+        // A recovery may have returned releases that a connected neighbour has missed.
+        coordinator.addResumeListener(() -> sessions.listConnected().forEach(terminations::onNeighbourConnected));
         coordinator.addResumeListener(outages::resumeAnnouncements);
         coordinator.getParticipant().setOverlapListener(outages::announceToReplacement);
         GroupHandler groups = new GroupHandler(log, coordinator, customers);
@@ -464,6 +466,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         handleGatedCall(callback, (leader, call) -> {
             if (!feed.isEmpty()) {
                 leader.guard.checkConfigCurrent();
+                leader.guard.checkPhase(RecoveryPhase.COLLECTED);
             }
             leader.feeds.listEvents(feed, afterSeq, waitMs, call);
         });
@@ -504,6 +507,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         handleCall(callback, (leader, call) -> {
             leader.guard.checkNotSuspended();
             Identifiers.checkName("neighbour", neighbourId);
+            call.awaitDepositIf(_ -> true);
 
             leader.terminations.writeOff(actor, neighbourId, reason, call);
         });

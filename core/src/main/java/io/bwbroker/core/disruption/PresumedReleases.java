@@ -66,7 +66,7 @@ final class PresumedReleases {
         });
     }
 
-    /** Called whenever a neighbour connects. */
+    /** Called whenever a neighbour connects, and after a recovery. */
     void startPass() {
         sweep.start();
     }

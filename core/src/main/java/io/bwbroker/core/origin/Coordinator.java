@@ -39,6 +39,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -127,7 +128,19 @@ public final class Coordinator implements OriginListener {
             Signal answer = signal.toMessage();
             inheritedCommits.handleSignal(member.reservation.getCustomer(), answer, () -> member.onSignal(answer));
         } else if (operation != null) {
+            if (operation instanceof Release && signal.type() == Signal.Type.RELEASED) {
+                depositIfPresumed(LocalAttempt.parseStored(signal.attempt().toByteString(), state.getDomainId()));
+            }
             operation.onSignal(signal.toMessage());
+        }
+    }
+
+    /** No neighbour has a receipt of a release whose answer this domain has presumed. Every related reservation is deposited. */
+    private void depositIfPresumed(LocalAttempt local) {
+        if (Objects.requireNonNull(log.findAttemptRecord(local)).getReleasePresumed()) {
+            log.append(LogRecord.newBuilder()
+                    .addRelatedReservations(
+                            Objects.requireNonNull(feeds.findReservation(local.getCustomer(), local.getRequestId()))));
         }
     }
 

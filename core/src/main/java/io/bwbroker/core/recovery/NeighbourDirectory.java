@@ -28,9 +28,9 @@ record NeighbourDirectory(DomainState state, LeaderLog log, SessionTable session
         return state.getConfig().getTopology().getNeighbours(state.getDomainId());
     }
 
-    /** Returns the links of the border with {@code neighbourId} that it owns. */
-    List<String> listLinksOwnedBy(String neighbourId) {
-        return state.getConfig().getTopology().listOwnedLinks(neighbourId).stream()
+    /** Returns the links of the border with {@code neighbourId} that {@code ownerId} owns. */
+    List<String> listBorderLinks(String neighbourId, String ownerId) {
+        return state.getConfig().getTopology().listOwnedLinks(ownerId).stream()
                 .filter(linkId -> connectsDomains(linkId, neighbourId))
                 .limit(MAX_REPORTED_LINK_COUNT)
                 .toList();
@@ -45,6 +45,13 @@ record NeighbourDirectory(DomainState state, LeaderLog log, SessionTable session
         return RecoveryStates.hasLostConfig(state.getHeaderView().getRecovery()) && !sessions.isHeard(ownerId)
                 ? ownerId + " has not confirmed that it still owns " + linkId
                 : null;
+    }
+
+    /** Returns whether the lost configuration has removed this domain's {@code linkId}, and the neighbour at its other end has added it. */
+    boolean hasGivenAway(String linkId) {
+        return RecoveryStates.hasLostConfig(state.getHeaderView().getRecovery())
+                && getLinkedNeighbours().stream()
+                        .anyMatch(id -> sessions.hasClaimedLink(id, linkId) && connectsDomains(linkId, id));
     }
 
     private boolean connectsDomains(String linkId, String neighbourId) {

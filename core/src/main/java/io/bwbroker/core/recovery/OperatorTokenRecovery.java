@@ -12,7 +12,6 @@ import io.bwbroker.proto.LogCounters;
 import io.bwbroker.proto.OperatorTokens;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /** Puts the operator tokens into the log position, and takes them back after a rollback, because only an operator can end the suspension. */
 record OperatorTokenRecovery(ConfigChanges changes, ReceiptSealer sealer) {
@@ -32,11 +31,12 @@ record OperatorTokenRecovery(ConfigChanges changes, ReceiptSealer sealer) {
         }
         List<Credential> expected = new ArrayList<>(tokens.getCredentialsList());
         for (long seq = changes.state().getHeaderView().getConfigChangeCount(); seq > 0; seq--) {
-            ConfigChangeEntry entry = changes.log().find(Table.CONFIG_CHANGE.createKey(seq), ConfigChangeEntry.parser());
-if (entry == null) {
-// It is not durable yet, so its call has no answer.
-continue;
-}
+            ConfigChangeEntry entry =
+                    changes.log().find(Table.CONFIG_CHANGE.createKey(seq), ConfigChangeEntry.parser());
+            if (entry == null) {
+                // It is not durable yet, so its call has no answer.
+                continue;
+            }
             if (entry.getTimeMs() <= position.getConfigChangeTimeMs()) {
                 break;
             }

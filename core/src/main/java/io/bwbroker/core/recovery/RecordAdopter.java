@@ -286,7 +286,9 @@ record RecordAdopter(
         String conflict = null;
         for (String linkId : List.of(local.getIngress(), local.getEgress())) {
             if (state.getLinks().getCalendars().containsKey(linkId)) {
-                allocation.addLinks(linkId);
+                if (!neighbours.hasGivenAway(linkId)) {
+                    allocation.addLinks(linkId);
+                }
             } else if (conflict == null) {
                 String ownerId = topology.findLinkOwner(linkId);
                 conflict = ownerId == null
@@ -342,6 +344,14 @@ record RecordAdopter(
                     .addAllDisruptions(Disruptions.merge(
                             released.getDisruptionsList(), record.ownRelease().getClaimedDisruptionsList()))
                     .build();
+        }
+        LocalAttempt local = record.local();
+        if (record.isCredited()
+                && released.getDisruptionsList().stream()
+                        .anyMatch(disruption ->
+                                Disruptions.isWriteOff(disruption, local.getDomain(), local.getDownstreamDomain()))) {
+            // The neighbour gets the RELEASE when it is connected. A repetition changes nothing.
+            released = released.toBuilder().setReleasePresumed(true).build();
         }
         ReleaseRecord.Builder release = ReleaseRecord.newBuilder().setAttemptRecord(released);
         if (record.isCredited()) {

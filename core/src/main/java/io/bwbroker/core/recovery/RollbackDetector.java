@@ -65,7 +65,11 @@ final class RollbackDetector {
                 .setIncomplete(recovery.lacksRecords())
                 .setDepth(recovery.getDepth())
                 .setLastDeposit(depositKeeper.getLastChunk(neighbourId))
-                .addAllReceiverLinkIds(neighbours.listLinksOwnedBy(neighbourId))
+                .addAllReceiverLinkIds(neighbours.listBorderLinks(neighbourId, neighbourId))
+                .addAllSenderLinkIds(
+                        recovery.isSuspended() || gate.isClosed()
+                                ? List.of()
+                                : neighbours.listBorderLinks(neighbourId, state.getDomainId()))
                 .setSignedPosition(positions.getStoredPosition(neighbourId));
         int freeBytes = addRecords(
                 neighbourId,

@@ -243,6 +243,7 @@ public final class RollbackGuard implements SignalFilter {
             case EVIDENCE -> {
                 sessions.setKeepsDeposits(neighbourId, message.getEvidence().hasLastDeposit());
                 sessions.setReportedOwnLinks(neighbourId, message.getEvidence().getReceiverLinkIdsList());
+                sessions.setClaimedLinks(neighbourId, message.getEvidence().getSenderLinkIdsList());
                 depositSender.updateTransfer(neighbourId);
                 detector.onEvidence(neighbourId, message.getEvidence());
             }

@@ -15,6 +15,9 @@ public final class SessionTable {
     /** The latest {@code Evidence.receiver_link_ids} of each neighbour. */
     private final Map<String, Set<String>> ownLinkIdsByNeighbour = new HashMap<>();
 
+    /** The latest {@code Evidence.sender_link_ids} of each neighbour. */
+    private final Map<String, Set<String>> claimedLinkIdsByNeighbour = new HashMap<>();
+
     public List<String> listConnected() {
         return List.copyOf(connectedIds);
     }
@@ -51,6 +54,14 @@ public final class SessionTable {
     /** Returns whether the directory of {@code neighbourId} assigns {@code linkId} to this domain. */
     boolean hasReportedOwnLink(String neighbourId, String linkId) {
         return ownLinkIdsByNeighbour.getOrDefault(neighbourId, Set.of()).contains(linkId);
+    }
+
+    void setClaimedLinks(String neighbourId, List<String> linkIds) {
+        claimedLinkIdsByNeighbour.put(neighbourId, Set.copyOf(linkIds));
+    }
+
+    boolean hasClaimedLink(String neighbourId, String linkId) {
+        return claimedLinkIdsByNeighbour.getOrDefault(neighbourId, Set.of()).contains(linkId);
     }
 
     boolean isHeard(String neighbourId) {

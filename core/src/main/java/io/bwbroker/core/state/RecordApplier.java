@@ -241,7 +241,7 @@ record RecordApplier(
         }
         recentAttemptRecords.addRelease(release.getAttemptRecord(), transaction);
         if (release.hasCredit()) {
-            ledger.appendCredit(release, transaction);
+            appendCredit(release, transaction);
         } else {
             transaction.insert(Table.PENDING_CREDIT.createKey(hold.getDecision().getSeq()), hold);
         }
@@ -296,13 +296,18 @@ record RecordApplier(
 
     private void applyCredit(ReleaseRecord release, Transaction transaction) {
         Hold hold = release.getAttemptRecord().getHold();
-        ledger.appendCredit(release, transaction);
+        appendCredit(release, transaction);
         transaction.delete(Table.PENDING_CREDIT.createKey(hold.getDecision().getSeq()));
+        transaction.put(Table.ATTEMPT_RECORD.createKey(hold.getAttempt()), release.getAttemptRecord());
+    }
+
+    private void appendCredit(ReleaseRecord release, Transaction transaction) {
+        Hold hold = release.getAttemptRecord().getHold();
+        ledger.appendCredit(release, transaction);
         if (release.getAttemptRecord().getReleasePresumed()) {
             transaction.insert(
                     Table.PRESUMED_RELEASE.createKey(hold.getDecision().getSeq()), hold);
         }
-        transaction.put(Table.ATTEMPT_RECORD.createKey(hold.getAttempt()), release.getAttemptRecord());
     }
 
     private void applyBootstrap(BootstrapRecord bootstrap, Transaction transaction) {

@@ -553,6 +553,28 @@ class DepositTest {
         assertThat(scenario.getCounts("a").getChargeCount()).isZero();
     }
 
+    /** The release reaches no other domain, so it leaves no receipt. */
+    @Test
+    void releaseByAWriteOffSurvivesARestore() {
+        deposits.reserve(
+                "feed", createRequest("a", 1_000).setPath(Path.newBuilder().addLinks("a")));
+        Snapshot backup = scenario.createSnapshot("d0");
+        scenario.stop("a");
+        deposits.<WriteOffResult>callBroker(
+                        "d0", (broker, callback) -> broker.writeOff("operator", "a", "insolvent", callback))
+                .getValue();
+        Reservation expected =
+                scenario.await(scenario.checker.release("d0", "feed")).getValue();
+        scenario.stop("d0");
+        scenario.start("a");
+
+        deposits.restoreDomain("d0", backup);
+
+        assertThat(expected.getPhase()).isEqualTo(Phase.RELEASED);
+        assertThat(deposits.readFeed("feed").getValue().getReservationsList()).containsExactly(expected);
+        assertThat(scenario.getCounts("a").getCreditCount()).isOne();
+    }
+
     @Test
     void refusalIsReportedAgain() {
         Snapshot backup = scenario.createSnapshot("d0");

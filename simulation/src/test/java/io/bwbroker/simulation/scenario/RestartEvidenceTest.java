@@ -12,6 +12,7 @@ import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Credential;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.DomainDescriptor;
+import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Link;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
@@ -19,6 +20,7 @@ import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.WriteOffResult;
+import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.FederationSpec;
@@ -415,6 +417,91 @@ class RestartEvidenceTest {
         assertThat(scenario.reserve("first", 8_000).getValue()).isEqualTo(confirmed);
         assertThat(scenario.reserve("second", 8_000).getValue().getRefusal().getLink())
                 .isEqualTo("l1");
+    }
+
+    /** d0 takes l0 over from d1 after the backup of d1. */
+    @Test
+    void recoveredReservationOmitsLinkThatWasGivenAway() {
+        Link link = scenario.federation.getSpec().listLinks().getFirst();
+        scenario.changeConfig(
+                "d1",
+                ConfigChange.newBuilder()
+                        .setAddLink(AddLink.newBuilder()
+                                .setLink(link.toBuilder().setId("spare"))
+                                .setCapacityMbps(1)));
+        Snapshot backup = scenario.createSnapshot("d1");
+        ConfigChange.Builder removal = ConfigChange.newBuilder().setRemoveLink("l0");
+        scenario.changeConfig("d1", removal);
+        scenario.changeConfig("d0", createImport("d1"));
+        scenario.changeConfig(
+                "d0",
+                ConfigChange.newBuilder()
+                        .setAddLink(AddLink.newBuilder().setLink(link).setCapacityMbps(10_000)));
+        scenario.changeConfig("d1", createImport("d0"));
+        Reservation confirmed = reserve("d0", "first", "d1", 8_000).getValue();
+        scenario.restore("d1", backup);
+        scenario.start("d1");
+        scenario.runForMs(5_000);
+
+        scenario.changeConfig("d1", removal);
+        scenario.changeConfig("d1", createImport("d0"));
+        scenario.startAndResume("d1");
+
+        assertThat(reserve("d0", "first", "d1", 8_000).getValue()).isEqualTo(confirmed);
+    }
+
+    /** Only the outdated position of d2 shows the border, and only d0 has its charge. */
+    @Test
+    void recoveryWaitsForBorderThatWasOpenedAndClosed() {
+        ConfigChange.Builder descriptorImport = createImport("d0");
+        ConfigChange.Builder removal = ConfigChange.newBuilder().setRemoveDescriptor("d0");
+        scenario.changeConfig("d1", removal);
+        Snapshot backup = scenario.createSnapshot("d1");
+        scenario.changeConfig("d1", descriptorImport);
+        reserve("d0", "first", "d1", 8_000).getValue();
+        scenario.await(scenario.checker.release("d0", "first")).getValue();
+        scenario.stop("d2");
+        scenario.changeConfig("d1", removal);
+        scenario.stop("d0");
+        scenario.restore("d1", backup);
+        scenario.start("d1", "d2");
+        scenario.runForMs(5_000);
+        assertThat(scenario.getRecovery("d1").neighbours()).containsEntry("d0", NeighbourState.UNHEARD);
+
+        scenario.changeConfig("d1", descriptorImport);
+        scenario.startAndResume("d0", "d1");
+
+        assertThat(scenario.getCounts("d1").getCreditCount()).isOne();
+    }
+
+    /** The domain cannot know yet whether the lost state has revoked the token. */
+    @Test
+    void restoredDomainGivesNoCustomerEventsBeforeItsScans() {
+        Snapshot backup = scenario.createSnapshot("d0");
+        scenario.stop("d1");
+        scenario.restore("d0", backup);
+        scenario.start("d0");
+
+        assertUnavailable(scenario.await(scenario.checker.<List<Event>>callLeader(
+                "d0", (node, callback) -> node.getBroker().listEvents(CheckedClient.CUSTOMER, 0, 0, callback))));
+    }
+
+    @Test
+    void restoredTransitDomainSendsTheReleaseThatItHadPresumed() {
+        scenario.reserve("first", 8_000).getValue();
+        Snapshot backup = scenario.createSnapshot("d1");
+        scenario.stop("d2");
+        scenario.await(scenario.checker.<WriteOffResult>callLeader(
+                        "d1", (node, callback) -> node.getBroker().writeOff("operator", "d2", "insolvent", callback)))
+                .getValue();
+        scenario.runForMs(3_000);
+        scenario.restore("d1", backup);
+
+        scenario.start("d2");
+        scenario.startAndResume("d1");
+        scenario.runForMs(3_000);
+
+        assertThat(scenario.getCounts("d2").getCreditCount()).isOne();
     }
 
     /** The record waits for d2, which owns l1, so its load is in no calendar. */

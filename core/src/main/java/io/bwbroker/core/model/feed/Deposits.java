@@ -1,6 +1,7 @@
 package io.bwbroker.core.model.feed;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.DepositedRow;
 import io.bwbroker.proto.Group;
@@ -26,10 +27,12 @@ public final class Deposits {
         return id / IDS_PER_EPOCH;
     }
 
-    /** Returns whether an answer with {@code reservation} depends on a deposit. Its commit deposits the earlier refusals, which no receipt has. */
+    /** Returns whether an answer with {@code reservation} depends on a deposit. No receipt has the earlier refusals, or a release that a write-off has completed. */
     public static boolean isDeposited(Reservation reservation) {
         return isDepositedWithOutcome(reservation)
-                || (hasOutcome(reservation) && reservation.getEarlierRefusalsCount() > 0);
+                || (hasOutcome(reservation) && reservation.getEarlierRefusalsCount() > 0)
+                || (reservation.getPhase() == Reservation.Phase.RELEASED
+                        && reservation.getDisruptionsList().stream().anyMatch(Disruptions::isWriteOff));
     }
 
     /** Returns false for a request without an outcome, and for a single reservation across a border, which its receipts determine. */
