@@ -5,6 +5,7 @@ import io.bwbroker.cli.support.ClusterManifest;
 import io.bwbroker.cli.support.Connection;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.Directory;
+import io.bwbroker.client.Json;
 import io.bwbroker.client.OperatorClient;
 import io.bwbroker.client.OperatorClient.Allocation;
 import io.bwbroker.client.OperatorClient.Decision;
@@ -37,6 +38,26 @@ final class ApiDomainRecords implements DomainRecords, AutoCloseable {
     @Override
     public Directory getDirectory() {
         return operator.getDirectory();
+    }
+
+    @Override
+    public List<Change> listChanges() {
+        return operator.list("/v1/domain/changes", Change.class);
+    }
+
+    @Override
+    public Pricing getPricing() {
+        return Json.MAPPER.convertValue(
+                operator.call("GET", "/v1/domain/terms", null).path("pricing"), Pricing.class);
+    }
+
+    @Override
+    public Set<String> listPendingIds() {
+        return customers.values().stream()
+                .flatMap(client -> client.list(new ReservationFilter("pending", null, null, null, null, null)))
+                .filter(request -> !request.writtenOff())
+                .map(Reservation::reservationId)
+                .collect(Collectors.toSet());
     }
 
     @Override

@@ -4,8 +4,10 @@ import com.google.common.collect.Maps;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.Connection;
 import io.bwbroker.client.BrokerException;
+import io.bwbroker.client.Directory;
 import io.bwbroker.client.OperatorClient.Allocation;
 import io.bwbroker.client.OperatorClient.Hold;
+import io.bwbroker.client.OperatorClient.LedgerEntry;
 import io.bwbroker.client.Refusal;
 import io.bwbroker.lab.audit.Violation.Promise;
 import java.math.BigInteger;
@@ -22,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -29,6 +32,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +50,8 @@ public final class Audit {
     /** Limits memory: a domain's evidence is kept only while that domain is checked. */
     private static final int PARALLEL_DOMAIN_COUNT = 8;
 
-    private final Map<String, ? extends DomainRecords> domains;
+    private final Map<String, DomainRecords> domains;
+    private final Map<String, String> failuresByDomain = new ConcurrentSkipListMap<>();
     private final Duration holdTimeout;
     private final Network network = new Network();
     private final ViolationLog violations = new ViolationLog();
@@ -57,14 +62,14 @@ public final class Audit {
     private final Queue<Violation> overdueHolds = new ConcurrentLinkedQueue<>();
     private final Map<String, Set<String>> tokenCustomersByDomain = new ConcurrentHashMap<>();
     private final Set<String> unlistedIds = ConcurrentHashMap.newKeySet();
+    private final Queue<Evidence> unlistedEvidence = new ConcurrentLinkedQueue<>();
     private final LongAdder chargeCount = new LongAdder();
     private final LongAdder creditCount = new LongAdder();
     private final LongAdder lostDecisionCount = new LongAdder();
 
     Audit(Map<String, ? extends DomainRecords> domains, Duration holdTimeout) {
-        this.domains = domains;
+        this.domains = new TreeMap<>(domains);
         this.holdTimeout = holdTimeout;
-        domains.keySet().forEach(domain -> reservationIdsByDomain.put(domain, new ConcurrentLinkedQueue<>()));
     }
 
     /**
@@ -74,6 +79,14 @@ public final class Audit {
      * @throws CommandException if a domain or a history cannot be read completely
      */
     public static AuditReport auditCluster(Connection connection, List<Path> historyFiles) throws InterruptedException {
+        AuditReport report = auditReadableDomains(connection, historyFiles);
+        report.requireAllDomains();
+        return report;
+    }
+
+    /** As {@link #auditCluster}, but omits the domains that do not answer at its start, and names them in the report. */
+    static AuditReport auditReadableDomains(Connection connection, List<Path> historyFiles)
+            throws InterruptedException {
         Map<String, ApiDomainRecords> domains = new TreeMap<>();
         try {
             connection
@@ -88,10 +101,17 @@ public final class Audit {
 
     AuditReport checkPromises(List<Path> historyFiles) throws InterruptedException {
         long startNanos = System.nanoTime();
+        forEachDomain(domains.keySet(), Math.max(domains.size(), 1), this::probeDomain);
+        domains.keySet().removeAll(failuresByDomain.keySet());
+        domains.keySet().forEach(domain -> reservationIdsByDomain.put(domain, new ConcurrentLinkedQueue<>()));
+        forEachDomain(
+                domains.keySet(),
+                PARALLEL_DOMAIN_COUNT,
+                (_, domain) -> domain.forEachReservation(document ->
+                        firstRead.put(document.reservationId(), OriginRecord.summarizeReservation(document))));
         forEachDomain(domains.keySet(), PARALLEL_DOMAIN_COUNT, (id, domain) -> {
-            network.addDirectory(domain.getDirectory());
-            domain.forEachReservation(
-                    document -> firstRead.put(document.reservationId(), OriginRecord.summarizeReservation(document)));
+            Directory directory = domain.getDirectory();
+            network.addDomain(id, directory, ConfigHistory.readHistory(domain));
         });
         firstRead.forEach(this::checkOriginRecord);
         long answerCount = 0;
@@ -101,7 +121,12 @@ public final class Audit {
         forEachDomain(domains.keySet(), PARALLEL_DOMAIN_COUNT, this::checkDomain);
         recheckMismatches();
         checkConfirmedLoad();
-        forEachDomain(domains.keySet(), Math.max(domains.size(), 1), this::checkHolds);
+        // A domain that does not answer can rightly keep holds and requests waiting.
+        if (failuresByDomain.isEmpty()) {
+            forEachDomain(domains.keySet(), Math.max(domains.size(), 1), this::checkHolds);
+            forEachDomain(domains.keySet(), Math.max(domains.size(), 1), this::checkPendingRequests);
+        }
+        checkUnlistedReservations();
         return new AuditReport(
                 domains.size(),
                 countReservations(record -> record.outcome().confirmed()),
@@ -115,11 +140,26 @@ public final class Audit {
                 (System.nanoTime() - startNanos) / 1e9,
                 violations.getCounts(),
                 violations.listExamples(),
-                List.copyOf(overdueHolds));
+                List.copyOf(overdueHolds),
+                failuresByDomain);
     }
 
     private long countReservations(Predicate<OriginRecord> filter) {
         return firstRead.values().stream().filter(filter).count();
+    }
+
+    private void probeDomain(String id, DomainRecords domain) {
+        try {
+            domain.listLinks();
+        } catch (BrokerException failure) {
+            failuresByDomain.put(id, String.valueOf(failure.getMessage()));
+        }
+    }
+
+    /** Returns whether {@code domain} does not answer, or has left both cluster.json and every directory. */
+    private boolean isOmitted(String domain) {
+        return failuresByDomain.containsKey(domain)
+                || (!domains.containsKey(domain) && !network.hasDomain(domain) && network.wasRemoved(domain));
     }
 
     /** Only a customer can list its reservations, so nobody can once its last token is revoked. */
@@ -129,9 +169,20 @@ public final class Audit {
         DomainRecords origin = domains.get(originId);
         return origin != null
                 && !origin.listCustomers().contains(customer)
-                && !tokenCustomersByDomain
-                        .computeIfAbsent(originId, _ -> origin.listTokenCustomers())
-                        .contains(customer);
+                && !hasValidToken(origin, reservationId)
+                && Objects.requireNonNull(network.findHistory(originId)).mayHaveHadCustomer(customer);
+    }
+
+    /** Returns whether the customer of {@code reservationId} has, or has had, a token that cluster.json lacks. */
+    private boolean lacksToken(DomainRecords origin, String reservationId) {
+        return !origin.listCustomers().contains(ReservationIds.getCustomer(reservationId))
+                && (hasValidToken(origin, reservationId) || isOfFormerCustomer(reservationId));
+    }
+
+    private boolean hasValidToken(DomainRecords origin, String reservationId) {
+        return tokenCustomersByDomain
+                .computeIfAbsent(ReservationIds.getOrigin(reservationId), _ -> origin.listTokenCustomers())
+                .contains(ReservationIds.getCustomer(reservationId));
     }
 
     /** Fails for a reservation whose origin or customer the audit cannot list, since it may well exist. */
@@ -141,7 +192,7 @@ public final class Audit {
             return record;
         }
         DomainRecords origin = domains.get(ReservationIds.getOrigin(reservationId));
-        if (origin == null || !origin.listCustomers().contains(ReservationIds.getCustomer(reservationId))) {
+        if (origin == null || lacksToken(origin, reservationId)) {
             throw new CommandException("cannot audit reservation " + reservationId
                     + ": cluster.json has no token for that customer at that origin");
         }
@@ -153,8 +204,7 @@ public final class Audit {
         OriginRecord.Outcome outcome = record.outcome();
         Refusal refusal = outcome.refusal();
         if (outcome.confirmed()) {
-            if (!network.isValidRoute(
-                            outcome.route(), record.ended() || record.progress().isAtLeast(Progress.RELEASING))
+            if (!network.hasValidRoute(record)
                     || !outcome.route().decisions().stream().allMatch("admit"::equals)) {
                 violations.add(Promise.DURABILITY, reservationId, "is confirmed on an invalid " + outcome.route());
             }
@@ -177,6 +227,9 @@ public final class Audit {
     }
 
     private void expectEvidence(String domain, String reservationId) {
+        if (isOmitted(domain)) {
+            return;
+        }
         Queue<String> reservationIds = reservationIdsByDomain.get(domain);
         if (reservationIds == null) {
             throw new CommandException(
@@ -210,7 +263,11 @@ public final class Audit {
             // A decision without other records is normal: the origin can abort an attempt, or lose it in a failover.
             Evidence subject = evidence.get(decision.reservationId());
             if (subject != null) {
-                subject.admitted |= decision.decision().equals("admit") && !"probe".equals(decision.reason());
+                if (subject.admittedAt == null
+                        && decision.decision().equals("admit")
+                        && !"probe".equals(decision.reason())) {
+                    subject.admittedAt = decision.time();
+                }
                 subject.refused |= decision.decision().equals("refuse");
             }
         });
@@ -227,19 +284,22 @@ public final class Audit {
             lookup.apply(credit.reservationId()).addCredit(credit);
         });
 
-        long lossEndS = domain.getLossEnd().getEpochSecond();
+        ConfigHistory history = Objects.requireNonNull(network.findHistory(id));
         Instant now = Instant.now();
         for (Evidence subject : evidence.values()) {
-            if (isOfFormerCustomer(subject.reservationId)) {
+            if (isOmitted(ReservationIds.getOrigin(subject.reservationId))
+                    || isOfFormerCustomer(subject.reservationId)) {
+                unlistedEvidence.add(subject);
                 unlistedIds.add(subject.reservationId);
                 subject.findDuplicates().forEach(violations::add);
                 continue;
             }
             OriginRecord before = findFirstRead(subject.reservationId);
-            if (subject.lacksRefusalDecision(before) && before.createdAtS() <= lossEndS) {
+            if (subject.lacksRefusalDecision(before) && history.mayHaveLostRecordsOf(before.createdAtS())) {
                 subject.decisionLost = true;
                 lostDecisionCount.increment();
             }
+            subject.priceChecked = before.outcome().confirmed();
             if (before.progress() == Progress.PENDING
                     || !subject.findViolations(before, before, network, now).isEmpty()) {
                 mismatches.add(subject);
@@ -299,18 +359,65 @@ public final class Audit {
      * answered by now, so a hold that outlasts {@link #holdTimeout} from here has leaked.
      */
     private void checkHolds(String id, DomainRecords domain) throws InterruptedException {
-        List<Hold> remaining = domain.listHolds();
-        Set<String> reservationIds = remaining.stream().map(Hold::reservationId).collect(Collectors.toSet());
+        List<Hold> holds = domain.listHolds();
+        Set<String> reservationIds = holds.stream().map(Hold::reservationId).collect(Collectors.toSet());
+        awaitResolution(
+                        holds,
+                        () -> domain.listHolds().stream()
+                                .filter(hold -> reservationIds.contains(hold.reservationId()))
+                                .toList())
+                .forEach(hold -> violations.add(describeHold(id, hold)));
+    }
+
+    /** A request needs no hold to be stuck. One at a domain that has not resumed waits for its operator. */
+    private void checkPendingRequests(String id, DomainRecords domain) throws InterruptedException {
+        List<String> pendingIds = firstRead.entrySet().stream()
+                .filter(entry -> entry.getValue().progress() == Progress.PENDING
+                        && !entry.getValue().writtenOff()
+                        && ReservationIds.getOrigin(entry.getKey()).equals(id))
+                .map(Map.Entry::getKey)
+                .toList();
+        if (domains.keySet().stream().noneMatch(network::isRecovering)) {
+            awaitResolution(
+                            pendingIds,
+                            () -> pendingIds.stream()
+                                    .filter(domain.listPendingIds()::contains)
+                                    .toList())
+                    .forEach(reservationId -> violations.add(
+                            Promise.HOLDS, reservationId, "is still pending, although every domain answers"));
+        }
+    }
+
+    /** Reads the charges again, since a commit that was under way at the first read has ended with its holds. */
+    private void checkUnlistedReservations() throws InterruptedException {
+        if (unlistedIds.isEmpty()) {
+            return;
+        }
+        Map<List<String>, LedgerEntry> charges = new ConcurrentHashMap<>();
+        forEachDomain(
+                domains.keySet(),
+                PARALLEL_DOMAIN_COUNT,
+                (id, domain) -> domain.forEachCharge(charge -> {
+                    if (unlistedIds.contains(charge.reservationId())) {
+                        charges.put(List.of(id, charge.reservationId()), charge);
+                    }
+                }));
+        unlistedEvidence.forEach(subject -> subject.findUnlistedViolations(
+                        domains.keySet(), domain -> charges.get(List.of(domain, subject.reservationId)))
+                .forEach(violations::add));
+    }
+
+    /** Polls {@code readRemaining} until it returns nothing, or for {@link #holdTimeout}. Returns its last result. */
+    private <T> List<T> awaitResolution(List<T> initial, Supplier<List<T>> readRemaining) throws InterruptedException {
+        List<T> remaining = initial;
         long deadlineNanos = System.nanoTime() + holdTimeout.toNanos();
         boolean isLastRead = false;
         while (!remaining.isEmpty() && !isLastRead) {
             Thread.sleep(HOLD_POLL_PERIOD_MS);
             isLastRead = System.nanoTime() - deadlineNanos >= 0;
-            remaining = domain.listHolds().stream()
-                    .filter(hold -> reservationIds.contains(hold.reservationId()))
-                    .toList();
+            remaining = readRemaining.get();
         }
-        remaining.forEach(hold -> violations.add(describeHold(id, hold)));
+        return remaining;
     }
 
     private static Violation describeHold(String domainId, Hold hold) {

@@ -15,7 +15,7 @@ import picocli.CommandLine.Spec;
 /** {@code bwbroker audit}. */
 @Command(
         name = "audit",
-        description = "Checks the five promises across all domains. Exits 1 on a violation, and 2 if a domain"
+        description = "Checks the five promises across all domains. Exits 1 on a violation, and otherwise 2 if a domain"
                 + " cannot be read.")
 public final class AuditCommand implements Callable<Integer> {
     @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The directory with cluster.json.")
@@ -35,13 +35,18 @@ public final class AuditCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        AuditReport report = Audit.auditCluster(new Connection(directory, null), historyFiles);
+        AuditReport report = Audit.auditReadableDomains(new Connection(directory, null), historyFiles);
         PrintWriter output = spec.commandLine().getOut();
         if (json) {
             output.println(Json.write(report));
         } else {
             report.print(output);
         }
-        return report.isClean() ? 0 : 1;
+        output.flush();
+        if (report.hasViolations()) {
+            return 1;
+        }
+        report.requireAllDomains();
+        return 0;
     }
 }

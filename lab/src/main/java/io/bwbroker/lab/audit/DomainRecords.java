@@ -1,5 +1,6 @@
 package io.bwbroker.lab.audit;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.bwbroker.client.Directory;
 import io.bwbroker.client.OperatorClient.Allocation;
 import io.bwbroker.client.OperatorClient.Decision;
@@ -16,7 +17,17 @@ import java.util.function.Consumer;
 interface DomainRecords {
     record MaintenanceWindow(String link, Instant start, Instant end, long capacityMbps) {}
 
+    /** {@code change} has one field, such as {@code remove_link}. */
+    record Change(Instant time, JsonNode change) {}
+
     Directory getDirectory();
+
+    List<Change> listChanges();
+
+    Pricing getPricing();
+
+    /** Returns the IDs of the requests that have neither an outcome nor a write-off. */
+    Set<String> listPendingIds();
 
     /** Returns the customers whose reservations {@link #forEachReservation} lists. */
     Set<String> listCustomers();

@@ -6,11 +6,13 @@ import io.bwbroker.client.OperatorClient.LedgerEntry;
 import io.bwbroker.client.Refusal;
 import io.bwbroker.lab.audit.OriginRecord.Outcome;
 import io.bwbroker.lab.audit.Violation.Promise;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What one domain's listings contain about one reservation. */
@@ -19,8 +21,13 @@ final class Evidence {
 
     final String domain;
     final String reservationId;
-    boolean admitted;
+    /** The time of the first admit decision, or null. */
+    @Nullable
+    Instant admittedAt;
+
     boolean refused;
+    /** The reservation was confirmed before the audit read the terms. */
+    boolean priceChecked;
     /** The refusal preceded the end of a recovery, which returns no decision without a charge. */
     boolean decisionLost;
 
@@ -94,7 +101,7 @@ final class Evidence {
             checkAbsence(violations, after);
         }
         if (before.outcome().confirmed() && hopIndex >= 0) {
-            checkRequiredRecords(violations, before, after, now);
+            checkRequiredRecords(violations, before, after, network, now);
         }
         if (lacksRefusalDecision(before) && !decisionLost) {
             reportViolation(
@@ -114,6 +121,48 @@ final class Evidence {
         }
         if (allocationCount > 1) {
             reportViolation(violations, Promise.DURABILITY, "has " + allocationCount + " allocations");
+        }
+        return violations;
+    }
+
+    /** Returns whether the domain has a charge that is not credited in full. Those of a written-off request need not match. */
+    boolean hasOpenCharge() {
+        return charge != null && (credit == null || credit.amountMicros() < charge.amountMicros());
+    }
+
+    /** Compares the records of a reservation that nobody can list with each other, and with the charges that {@code findCharge} returns for a domain. */
+    List<Violation> findUnlistedViolations(
+            Set<String> readableDomains, Function<String, @Nullable LedgerEntry> findCharge) {
+        List<Violation> violations = new ArrayList<>();
+        LedgerEntry own = findCharge.apply(domain);
+        if (own == null) {
+            if (allocationCount + creditCount > 0) {
+                reportViolation(violations, Promise.CHARGES, "has an allocation or a credit, but no charge");
+            }
+            return violations;
+        }
+        if (credit != null && credit.amountMicros() > own.amountMicros()) {
+            reportViolation(
+                    violations,
+                    Promise.CHARGES,
+                    "credited " + credit.amountMicros() + " of " + own.amountMicros() + " micros");
+        }
+        if (!hasOpenCharge()) {
+            return violations;
+        }
+        if (!domain.equals(ReservationIds.getOrigin(reservationId)) && readableDomains.contains(own.payer())) {
+            LedgerEntry upstream = findCharge.apply(own.payer());
+            if (upstream == null
+                    || !domain.equals(upstream.downstreamDomain())
+                    || upstream.downstreamMicros()
+                            != LongMath.saturatedAdd(own.amountMicros(), own.downstreamMicros())) {
+                reportViolation(
+                        violations, Promise.CHARGES, "has a charge that its payer " + own.payer() + " does not owe");
+            }
+        }
+        String downstream = own.downstreamDomain();
+        if (downstream != null && readableDomains.contains(downstream) && findCharge.apply(downstream) == null) {
+            reportViolation(violations, Promise.CHARGES, "owes a charge that " + downstream + " does not have");
         }
         return violations;
     }
@@ -166,6 +215,7 @@ final class Evidence {
         if (charge != null && !charge.equals(expectedCharge)) {
             reportViolation(violations, Promise.CHARGES, "charged " + charge + ", expected " + expectedCharge);
         }
+        checkPrice(violations, after, hopIndex, Objects.requireNonNull(network.findHistory(domain)));
         if (credit != null && !after.progress().isAtLeast(Progress.RELEASING)) {
             reportViolation(violations, Promise.CHARGES, "has a credit, but the reservation was not released");
         } else if (credit != null && after.progress() == Progress.RELEASED) {
@@ -195,12 +245,35 @@ final class Evidence {
         }
     }
 
+    /** The API shows neither earlier terms nor the price that a replacement keeps. */
+    private void checkPrice(List<Violation> violations, OriginRecord record, int hopIndex, ConfigHistory history) {
+        if (!priceChecked
+                || record.replacement()
+                || admittedAt == null
+                || !admittedAt.isAfter(history.pricingStart())
+                || record.createdAtS() <= history.pricingStart().getEpochSecond()) {
+            return;
+        }
+        Outcome outcome = record.outcome();
+        BigInteger expectedMicros = history.pricing()
+                .computeChargeMicros(
+                        hopIndex == 0 ? "" : outcome.route().domains().get(hopIndex - 1),
+                        outcome.mbps(),
+                        outcome.startS(),
+                        outcome.endS());
+        long micros = outcome.chargesMicros().get(hopIndex);
+        if (!expectedMicros.equals(BigInteger.valueOf(micros))) {
+            reportViolation(
+                    violations, Promise.CHARGES, "charges " + micros + " micros, but its terms give " + expectedMicros);
+        }
+    }
+
     private void checkRequiredRecords(
-            List<Violation> violations, OriginRecord before, OriginRecord after, Instant now) {
+            List<Violation> violations, OriginRecord before, OriginRecord after, Network network, Instant now) {
         if (chargeCount == 0) {
             reportViolation(violations, Promise.CHARGES, "has no charge");
         }
-        if (!admitted) {
+        if (admittedAt == null) {
             reportViolation(violations, Promise.DURABILITY, "has no admit decision");
         }
         boolean hasEnded = after.ended() || after.outcome().endS() <= now.getEpochSecond();
@@ -210,9 +283,17 @@ final class Evidence {
         if (before.progress() == Progress.RELEASED && allocationCount > 0) {
             reportViolation(violations, Promise.HOLDS, "has an allocation after the release");
         }
-        if (before.progress() == Progress.RELEASED && creditCount == 0) {
+        if (before.progress() == Progress.RELEASED && creditCount == 0 && !isCreditPresumed(before, network, now)) {
             reportViolation(violations, Promise.CHARGES, "has no credit for the release");
         }
+    }
+
+    /** The release of an ended reservation cannot cross a border without a link, and earns nothing beyond it. */
+    private boolean isCreditPresumed(OriginRecord released, Network network, Instant now) {
+        int hopIndex = released.outcome().route().domains().indexOf(domain);
+        return released.creditsMicros().get(hopIndex) == 0
+                && released.outcome().endS() <= now.getEpochSecond()
+                && network.hasRemovedLinkBefore(released.outcome().route(), hopIndex);
     }
 
     private void reportViolation(List<Violation> violations, Promise promise, String finding) {

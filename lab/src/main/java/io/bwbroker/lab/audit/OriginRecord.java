@@ -21,6 +21,7 @@ record OriginRecord(
         Progress progress,
         boolean ended,
         boolean writtenOff,
+        boolean replacement,
         Outcome outcome,
         ImmutableLongArray creditsMicros,
         long createdAtS) {
@@ -32,6 +33,7 @@ record OriginRecord(
 
     static final OriginRecord UNKNOWN = new OriginRecord(
             Progress.UNKNOWN,
+            false,
             false,
             false,
             new Outcome(false, new Route("", "", List.of(), List.of(), List.of()), 0, 0, 0, NO_AMOUNTS, ABSENT, null),
@@ -79,6 +81,7 @@ record OriginRecord(
                 progress,
                 "ended".equals(document.state()),
                 document.writtenOff(),
+                document.replaces() != null,
                 outcome,
                 progress.isAtLeast(Progress.RELEASING) ? collectAmounts(hops, document::findCreditMicros) : NO_AMOUNTS,
                 document.createdAt().getEpochSecond());

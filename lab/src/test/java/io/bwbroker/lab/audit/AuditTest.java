@@ -112,6 +112,20 @@ class AuditTest {
                         "invalid Route",
                         fake -> fake.putDocument(
                                 createDocument("live", "confirmed", START).put("destination", "stadium"))),
+                describeDefect(
+                        HOLDS, "is still pending", fake -> fake.putDocument(createDocument("open", "pending", START))),
+                describeDefect(
+                        CHARGES,
+                        "b charges 200 micros, but its terms give 205",
+                        fake -> fake.transit.pricing = new Pricing(150, 11, List.of(), null)),
+                describeDefect(
+                        CHARGES,
+                        "b charges 200 micros, but its terms give 213",
+                        fake -> fake.transit.pricing = new Pricing(
+                                150,
+                                10,
+                                List.of(new Pricing.Rate("c", "", "", 1), new Pricing.Rate("a", "21:30", "02:00", 20)),
+                                "Europe/Madrid")),
                 describeDefect(HOLDS, "b still holds 1 Mbps", fake -> fake.transit.holds.add(createHold("refused", 1))),
                 describeDefect(
                         HOLDS,
@@ -155,6 +169,10 @@ class AuditTest {
                         "is not the sum",
                         fake -> fake.putDocument(
                                 createDocument("live", "confirmed", START).put("total_micros", 601))),
+                describeDefect(
+                        CHARGES,
+                        "credit seq=2 follows seq=0",
+                        fake -> fake.transit.credits.set(0, createEntry(2, "released", 50, "", 0))),
                 describeDefect(CHARGES, "no credit for the release", fake -> fake.transit.credits.clear()),
                 describeDefect(
                         CHARGES, "2 credits", fake -> fake.transit.credits.add(createEntry(2, "released", 50, "", 0))),
@@ -214,6 +232,8 @@ class AuditTest {
     void acceptsPartialCommitOfPendingReservation() throws InterruptedException {
         federation.putDocument(createDocument("open", "pending", START));
         federation.transit.charges.add(createEntry(3, "open", 200, "a", 300));
+        federation.origin.runAfterRead(
+                Listing.PENDING_IDS, () -> federation.putDocument(createDocument("open", "confirmed", START)));
 
         AuditReport report = federation.runAudit();
 
@@ -305,6 +325,33 @@ class AuditTest {
         AuditReport report = federation.runAudit();
         assertThat(report.violations()).isEmpty();
         assertThat(report.lostDecisionCount()).isOne();
+        assertThat(report.isClean()).isFalse();
+    }
+
+    @Test
+    void checksTheOtherDomainsIfOneDoesNotAnswer() throws InterruptedException {
+        federation.transit.charges.replaceAll(charge ->
+                new LedgerEntry(charge.seq(), charge.reservationId(), 200, "a", 300, "c", START, START, null));
+        federation.origin.down = true;
+        assertThat(federation.runAudit().violations()).isEmpty();
+        assertThatThrownBy(federation.runAudit()::requireAllDomains).hasMessageContaining("domain a");
+
+        federation.origin.down = false;
+        federation.destination.down = true;
+        federation.transit.credits.clear();
+        assertThat(federation.runAudit().violations())
+                .singleElement()
+                .asString()
+                .contains("b has no credit");
+    }
+
+    @Test
+    void reportsReservationThatChangesDuringTheAudit() throws InterruptedException {
+        federation.origin.runAfterRead(Listing.RESERVATIONS, () -> federation.refuseReservation("live"));
+        federation.transit.allocations.clear();
+
+        assertThat(federation.runAudit().violations())
+                .anyMatch(violation -> violation.detail().contains("changed during the audit"));
     }
 
     @Test

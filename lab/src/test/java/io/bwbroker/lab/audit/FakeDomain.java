@@ -1,6 +1,8 @@
 package io.bwbroker.lab.audit;
 
+import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.Directory;
+import io.bwbroker.client.Json;
 import io.bwbroker.client.OperatorClient.Allocation;
 import io.bwbroker.client.OperatorClient.Decision;
 import io.bwbroker.client.OperatorClient.Hold;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Listings that a test edits, also between two reads of the audit. */
 final class FakeDomain implements DomainRecords {
@@ -22,6 +25,7 @@ final class FakeDomain implements DomainRecords {
         RESERVATIONS,
         ALLOCATIONS,
         HOLDS,
+        PENDING_IDS,
         CHARGES
     }
 
@@ -33,7 +37,10 @@ final class FakeDomain implements DomainRecords {
     final List<Decision> decisions = new ArrayList<>();
     final List<LedgerEntry> charges = new ArrayList<>();
     final List<LedgerEntry> credits = new ArrayList<>();
+    final List<Change> changes = new ArrayList<>();
     Instant lossEnd = Instant.MIN;
+    Pricing pricing = new Pricing(0, 0, List.of(), null);
+    boolean down;
 
     private final Directory directory;
     private final Map<Listing, Runnable> actions = new HashMap<>();
@@ -45,6 +52,10 @@ final class FakeDomain implements DomainRecords {
     /** Runs {@code action} once, just after the next read of {@code listing}. */
     void runAfterRead(Listing listing, Runnable action) {
         actions.put(listing, action);
+    }
+
+    void addChange(String field, Object value) {
+        changes.add(new Change(FakeFederation.START, Json.MAPPER.valueToTree(Map.of(field, value))));
     }
 
     private <T> List<T> readListing(Listing listing, List<T> lines) {
@@ -67,6 +78,24 @@ final class FakeDomain implements DomainRecords {
     }
 
     @Override
+    public List<Change> listChanges() {
+        return changes;
+    }
+
+    @Override
+    public Pricing getPricing() {
+        return pricing;
+    }
+
+    @Override
+    public Set<String> listPendingIds() {
+        return readListing(Listing.PENDING_IDS, List.copyOf(reservations.values())).stream()
+                .filter(request -> request.outcome() == Reservation.Outcome.PENDING && !request.writtenOff())
+                .map(Reservation::reservationId)
+                .collect(Collectors.toSet());
+    }
+
+    @Override
     public Set<String> listCustomers() {
         return Set.of(FakeFederation.CUSTOMER);
     }
@@ -83,6 +112,9 @@ final class FakeDomain implements DomainRecords {
 
     @Override
     public List<LinkLoad> listLinks() {
+        if (down) {
+            throw new BrokerException("no answer");
+        }
         return links;
     }
 

@@ -42,6 +42,9 @@ final class FakeFederation {
         transit = new FakeDomain(directory);
         destination = new FakeDomain(directory);
         bystander = new FakeDomain(directory);
+        origin.pricing = new Pricing(100, 0, List.of(), null);
+        transit.pricing = new Pricing(150, 10, List.of(), null);
+        destination.pricing = new Pricing(300, 0, List.of(), null);
         transit.links.add(new LinkLoad("bc", 2 * MBPS, 0, 0));
     }
 

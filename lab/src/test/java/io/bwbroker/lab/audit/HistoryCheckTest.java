@@ -136,6 +136,13 @@ class HistoryCheckTest {
     }
 
     @Test
+    void reportsSuccessWithoutDocument() throws InterruptedException {
+        addAnswer(Kind.RESERVE, 10, 20, 201, PROBLEM);
+
+        assertViolation(IDEMPOTENCE, "has no reservation document");
+    }
+
+    @Test
     void reportsStaleRead() throws InterruptedException {
         addConfirmation();
         addAnswer(Kind.GET, 21, 30, 404, PROBLEM);
