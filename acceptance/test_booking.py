@@ -146,13 +146,25 @@ class BookingTest(ClusterTestCase):
         with self.pause_domain("a"):
             self.assert_command(0, "get", self.request_id)
             self.assertIn(self.request_id, self.assert_command(0, "list"))
-            self.assertIn("TOTAL", self.assert_command(0, "statement"))
             self.assert_command(0, "reserve", create_request_id(), "--extends", self.request_id, "--duration", "5m")
             self.book_row(0, "stadium-b,studio,1,no")
         with self.pause_domain("d"):
             output = self.assert_command(2, "release", self.request_id, "--timeout", 4)
             self.assertRegex(output, f"d did not answer.* name b/jelvane/{self.request_id}")
             self.assertIn("scheduled", self.assert_command(0, "get", f"b/jelvane/{self.request_id}"))
+
+    def test_a_command_about_all_feeds_fails_if_a_carrier_without_sites_is_silent(self):
+        label = f"match:{self.request_id}"
+        self.assert_call(201, "PUT", self.request_id, self.create_body() | {"labels": {"match": self.request_id}})
+        with self.pause_domain("a"):
+            for arguments, expected_text in (
+                (("statement",), "TOTAL"),
+                (("extend", "extra", "--label", label, "--duration", "5m"), self.request_id),
+                (("release", "--label", label), "Released: 2"),
+            ):
+                output = self.assert_command(2, *arguments, "--timeout", 4)
+                self.assertIn(expected_text, output)
+                self.assertIn("incomplete, because a did not answer", output)
 
     def test_one_directory_holds_those_of_several_carriers(self):
         directory = self.cluster.work_directory / "carriers"

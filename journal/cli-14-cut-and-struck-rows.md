@@ -10,8 +10,11 @@ fifth, with `--sync --yes`.
 **Fix.** `StrikeRule` evaluates the rules whose style strikes text through: comparisons with a constant, `SEARCH`, `AND` and `OR`. Any other formula
 of such a rule is an error for the cells that it covers.
 
-**The cut is not fixed.** Take a text file whose last line is a feed. Deleting that row and cutting the file before it give the same bytes, with the
-same feeds and options. A sync must release the first, so it releases the second. This proof does not cover a file that ended in a total or a
-footnote, whose absence a sync could notice but does not.
+**Fix of the cut.** `book.row` stores the kind of line that ended the file: a total, a subtotal, a grand total or another note. If a file no longer ends in that kind, releasing
+a feed needs `--max-releases`. The text of a note is not compared, because a footnote such as "Updated 3 May" changes with every version, and each change would revise every feed.
 
-**Test.** `WorkbookTest.stopsAtAConditionalStrikethrough`.
+**What no fix can cover.** Take a cut file that ends in the same kind of line as the whole one did. That is a feed, or a note if the cut follows a subheading. An editor
+gets the same bytes by deleting the last rows, and in the second case the footnote or its old text too. The feeds and the options are equal as well. A sync must
+release the edited file's deleted rows, so it releases those of the cut one. Only the limits of two feeds and a fifth then apply.
+
+**Test.** `WorkbookTest.stopsAtAConditionalStrikethrough` and `SyncIT.releasesNothingFromAFileThatHasLostItsTotal`. `known-bugs/clients/cut_file_releases_last_row.py` shows the rest.

@@ -7,10 +7,13 @@ its feed and exited with 0.
 
 **Cause.** 500 ms of silence counted as having no sites.
 
-**Fix.** Only in part. `statement` waits 8 s for such a domain. It, `release --label` and `extend --label` name each that has not answered, but still
-exit with 0.
+**First fix.** A warning, with exit code 0.
 
-**Why it stays open.** To the command, that carrier looks exactly like a paused carrier without sites, for which
-`test_only_a_carrier_with_sites_must_answer` requires exit code 0. Failing would let any dead transit carrier stop all statements.
+**Fix.** To a command, that carrier looks exactly like a paused one without sites: a feed between two of its own sites is known to nobody else. So the only right answer is
+that the result may be incomplete. The three commands do their work at the other carriers, wait up to 8 s, and exit 2 with its name. The console's statement marks it as missing.
 
-**Test.** None asserts exit code 2.
+**Cost.** While any carrier in `cluster.json` is down, these commands take 8 s longer and exit 2.
+
+**Changed test.** `test_only_a_carrier_with_sites_must_answer` required exit code 0 of `statement`. That assertion moved, with exit code 2 and the same `TOTAL`, to the new test.
+
+**Test.** `BookingTest.test_a_command_about_all_feeds_fails_if_a_carrier_without_sites_is_silent` and `StaleViewScenarios.marksAStatementWhileACarrierWithoutSitesIsSilent`.

@@ -8,8 +8,10 @@
 
 Without a schedule, the labels with which the first reservation was released count as the feed's former ones, and so as no reservation's own.
 
-**Open.** If the first reservation stays booked, a revision overwrites its labels, and no document shows that the feed had the removed one. It looks like a
-released backup's own, and is still billed. The origin would have to store the removed names, which adds to the size limits of groups and deposits. That was not tried.
+**Second fix.** If the first reservation stayed booked, a revision overwrote its labels, and no document showed that the feed had had the removed one. The feed now stores when it
+lost each name, and deposits that with its settings. A released reservation that was created until then loses the label. Beyond 16 names, one entry stands for all, so such a feed's
+released backups lose their own labels too. A removal by an earlier release is not recorded, and has only the rule above.
+`SyncIT.billsNoReleasedBackupUnderALabelThatARevisionHasRemoved` failed before.
 
 **Test.** `SyncIT.billsNothingUnderARemovedLabel`, which failed before, and `billsNoReplacedReservationUnderARemovedLabel`.
 

@@ -16,3 +16,6 @@ an offset from -03:00 to -09:00 is one if the range would last over four hours.
 **Still errors.** `7:30am-09:00` and `11:30pm-03:00` can be ranges, and so can `1945-0500`. `adc90eb` read them as offsets.
 
 **Test.** `WorkbookTest.readsTheSuffixOfATimeFormat` and `PublishedSheetTest.readsTheInterval`, which failed before.
+
+**A later lead.** `10:30pm-03:00` was still an offset, although it can be a range. It is now an error if the row ends at 03:00 by an end without a zone, or by its duration. Otherwise
+the row itself contradicts the range. Three cases of `PublishedSheetTest.rejectsAnUnclearInterval` failed before.

@@ -13,8 +13,5 @@ first site was left out.
 
 **Tests.** `StaleViewScenarios.marksAStatementThatLacksOrigins`.
 
-**Open.** The guess that the fix of cli-11 covers the third case was wrong: `FederationClient.listOrigins` is still determined once for a running console.
-`known-bugs/views/statement_omits_new_origin.py` shows it.
-
 **A new origin.** The client found its origins once, so a later statement omitted a domain that had added its first site. A statement now includes every origin at which the list has a feed.
 `StaleViewScenarios.includesAnOriginThatAddedItsFirstSiteAfterAnEarlierStatement` replaces the script that showed it.

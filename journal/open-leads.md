@@ -6,15 +6,11 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 | --- | --- |
 | Restores | A run of mixed calls with restores and rollbacks failed 22 checks, of which only a few were traced, to known losses. A restore shifts a feed's `created_at` by seconds, and `changed_by` can name an older change. |
 | Restores | An old copy of a carrier's directory would publish a retired CA again. A neighbour that is imported after `resume` is scanned while the domain serves. |
-| Audit | For released and ended reservations it now skips the checks of sites and links, even if nothing was removed. That is looser than operator-4 needs. |
 | Guards | Large bodies with unknown tokens could fill the buffer of callers that have not authenticated. |
 | Replicas | A single node's advice to delete the progress file may not work. `ForkDetector` has had no independent test on real nodes. |
 | Operations | No alert covers an isolated follower. The systemd unit has never run under systemd. |
 | Holds | `chaos rolled-back-disk-worst-case` once kept holds for 13.5 s, with a clean audit, at a load average of 70 to 90 on 32 cores. That resembles replica-8, but the cause was not traced. |
 | Upgrades | The repair of a feed that `adc90eb` has migrated splits off a rebooking, which changes that feed's ID. |
 | Checks | `ChangeFaultTest` once had a reservation `releasing` after its replacement's 201, at a load average of 100. |
-| Checks | A model reviewer judged these looser than before. `audit` skips the links of every past route, and accepts records of a customer without a token. |
-| Commands | `10:30pm-03:00` is read as a time with an offset, as in `adc90eb`, although it can be a range. |
-| Commands | `extend` buys a released primary or backup again. A row with 14 labels gets 400 after a label was added elsewhere. A row that moves between two files may be confirmed by one sync and released by the other. |
 | Feeds | The kept `path` of a terminated primary is not deposited, nor shown. |
 | Upgrades | The restore of a backup from before an upgrade under load had four conflicts on one site, probably from releases within the domain that precede the first deposit. |

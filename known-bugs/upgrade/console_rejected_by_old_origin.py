@@ -1,4 +1,4 @@
-"""The console cannot buy a quoted extension at an origin on adc90eb, which rejects the field max_cost_micros.
+"""The console cannot buy a quoted change with a credit at an origin on adc90eb, which lacks the field max_cost_micros.
 
 OLD_LAUNCHER is that of adc90eb. The script makes the calls of the page. With --control, the origin is upgraded first.
 """
@@ -18,14 +18,13 @@ def call_console(port, token, operation, body=None):
     return response.status, json.load(response)
 
 
-def buy_extension(port, key):
-    token = call_console(port, key, "session")[1]["token"]
-    row = {"origin": "a", "feed_id": "match", "revision": {"extend_s": 1800}}
+def buy_revision(port, token, group_id, revision):
+    row = {"origin": "a", "feed_id": "match", "revision": revision}
     status, members = call_console(port, token, "quote", {"feeds": [row]})
     if status != 200:
         raise SetupError(f"the quote got status={status}: {members}")
     member = {"id": "match", "revision": row["revision"] | {"max_cost_micros": members[0]["max_cost_micros"]}}
-    status, group = call_console(port, token, "book", {"origin": "a", "group_id": "extra", "members": [member]})
+    status, group = call_console(port, token, "book", {"origin": "a", "group_id": group_id, "members": [member]})
     print(f"status={status} detail={group.get('detail')}")
     return status == 200 and group["outcome"] == "confirmed"
 
@@ -43,7 +42,11 @@ def run_test(old_launcher, is_control):
                 match = wait_until(
                     "the console prints its link", lambda: re.search(r"#key=(\S+)\n", log_file.read_text())
                 )
-                return buy_extension(port, match[1])
+                token = call_console(port, match[1], "session")[1]["token"]
+                for _ in range(2):
+                    if not buy_revision(port, token, "extra", {"extend_s": 1800}):
+                        raise SetupError("the extension or its repetition was not confirmed")
+                return buy_revision(port, token, "reduction", {"mbps": 1})
             finally:
                 console.kill()
 

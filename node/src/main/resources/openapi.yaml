@@ -1265,6 +1265,8 @@ components:
         mbps: {type: integer, format: int64}
         start: {$ref: "#/components/schemas/Time"}
         end: {$ref: "#/components/schemas/Time"}
+        start_shift_s: {type: integer, format: int64, description: "The sum of the seconds by which revisions have changed start."}
+        moved_s: {type: integer, format: int64, description: "The part of start_shift_s by which they have also changed end."}
         backup: {type: boolean}
         backup_source: {type: string, description: "Present if the backup has its own, as are the next two."}
         backup_destination: {type: string}
@@ -1275,10 +1277,15 @@ components:
         reroute_percent: {$ref: "#/components/schemas/ReroutePercent"}
         labels: {$ref: "#/components/schemas/Labels"}
         retained_labels: {$ref: "#/components/schemas/Labels", description: "The book. labels that a replacement of all labels has removed. They keep the feed in its schedule."}
+        removed_labels:
+          type: object
+          additionalProperties: {$ref: "#/components/schemas/Time"}
+          description: "When each label was last removed, by its name. Removals beyond 16 names are listed as *."
         state: {$ref: "#/components/schemas/FeedState"}
         health: {type: string, enum: [ok, unprotected, impaired], description: "That of the worst second of the remaining time."}
         net_micros: {type: integer, format: int64, description: "All charges less all credits."}
         changed_by: {type: string, description: "The ID of the customer's last confirmed request, revision or revising group."}
+        booked_count: {type: integer, format: int64, description: "The number of reservations whose release has not begun."}
         created_at: {$ref: "#/components/schemas/Time"}
         left_behind: {type: array, items: {type: string}, description: "The reservations that do not match the feed."}
         reservations: {type: array, items: {$ref: "#/components/schemas/Reservation"}, description: "Those that are not released."}
@@ -1314,6 +1321,7 @@ components:
         expected_changed_by: {type: string, description: "The revision gets 400 if the feed's changed_by differs."}
         expected_start: {$ref: "#/components/schemas/RequestTime", description: "The same for the feed's start."}
         expected_end: {$ref: "#/components/schemas/RequestTime", description: "The same for the feed's end."}
+        expected_booked_count: {type: integer, format: int64, description: "The same for the feed's booked_count."}
         release: {type: boolean, description: "Releases the feed. It takes no other field."}
         clear:
           type: [array, "null"]
@@ -1347,6 +1355,7 @@ components:
         expected_changed_by: {type: string, description: "The revision gets 400 if the feed's changed_by differs."}
         expected_start: {$ref: "#/components/schemas/RequestTime", description: "The same for the feed's start."}
         expected_end: {$ref: "#/components/schemas/RequestTime", description: "The same for the feed's end."}
+        expected_booked_count: {type: integer, format: int64, description: "The same for the feed's booked_count."}
         release: {type: boolean}
         clear:
           type: [array, "null"]

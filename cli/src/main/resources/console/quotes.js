@@ -11,11 +11,17 @@ const QUOTED_START_VALIDITY_MS = 30_000;
  * @param {object} revision
  * @returns {FeedOrder}
  */
-export function createRevisionOrder({ origin, feed_id, changed_by, start, end }, revision) {
+export function createRevisionOrder({ origin, feed_id, changed_by, start, end, booked_count }, revision) {
   return {
     origin,
     feed_id,
-    revision: { ...revision, expected_changed_by: changed_by, expected_start: start, expected_end: end },
+    revision: {
+      ...revision,
+      expected_changed_by: changed_by,
+      expected_start: start,
+      expected_end: end,
+      expected_booked_count: booked_count,
+    },
   };
 }
 

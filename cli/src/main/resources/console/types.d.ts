@@ -126,6 +126,7 @@ interface FeedKey {
 }
 interface Feed extends FeedKey, Service {
   changed_by: string;
+  booked_count?: number;
   backup: boolean;
   max_price_micros?: Micros;
   reroute_percent?: number;
@@ -136,6 +137,7 @@ interface Feed extends FeedKey, Service {
 }
 interface FeedSummary extends FeedKey, Service {
   changed_by?: string;
+  booked_count?: number;
   status: string;
   net_micros?: Micros;
   labels: Record<string, string>;

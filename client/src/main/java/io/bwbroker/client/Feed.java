@@ -13,14 +13,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a customer has asked to be carried, and the reservations that carry it now.
  *
+ * @param startShiftS the sum of the seconds by which revisions have changed {@code start}; null if the origin does not report it
+ * @param movedS the part of {@code startShiftS} by which they have also changed {@code end}
  * @param backupSource null unless the backup has its own, as are {@code backupDestination} and {@code backupMbps}
  * @param path the links that the customer has fixed for the primary; empty if the origin routes
  * @param maxPriceMicros limits the price of each reservation of the feed
  * @param retainedLabels the {@code book.} labels that a replacement of all labels has removed, or null
+ * @param removedLabels when each label was last removed from the feed, by its name; {@code *} stands for all names
  * @param state {@code scheduled}, {@code active}, {@code ended} or {@code released}
  * @param health {@code ok}, {@code unprotected} or {@code impaired}
  * @param netMicros all charges less all credits, those of released reservations included
  * @param changedBy the ID of the customer's last request, revision or group that changed the feed; a reroute keeps it
+ * @param bookedCount the number of reservations whose release has not begun; null if the origin does not report it
  * @param leftBehind the request IDs of those {@code reservations} that do not match the feed's sites, bandwidth or interval
  * @param reservations those that are not released, by role and then by start
  * @param uncertain in a listing: a commit that continues the feed, or that a recovery repeats, is in progress
@@ -33,6 +37,8 @@ public record Feed(
         long mbps,
         Instant start,
         Instant end,
+        @Nullable Long startShiftS,
+        @Nullable Long movedS,
         boolean backup,
         @Nullable String backupSource,
         @Nullable String backupDestination,
@@ -42,10 +48,12 @@ public record Feed(
         @Nullable Integer reroutePercent,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> labels,
         @Nullable Map<String, String> retainedLabels,
+        @Nullable Map<String, Instant> removedLabels,
         String state,
         String health,
         long netMicros,
         String changedBy,
+        @Nullable Long bookedCount,
         Instant createdAt,
         List<String> leftBehind,
         List<Reservation> reservations,

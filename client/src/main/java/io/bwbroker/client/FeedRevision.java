@@ -100,11 +100,12 @@ public final class FeedRevision {
         return withField("max_total_micros", maxTotalMicros);
     }
 
-    /** Makes the origin reject this revision with 400 if a customer's call has changed the feed since {@code feed} was read. */
+    /** Makes the origin reject this revision with 400 if a customer's call or a termination has changed the feed since {@code feed} was read. */
     public FeedRevision withExpectedFeed(Feed feed) {
-        return withField("expected_changed_by", feed.changedBy())
+        FeedRevision revision = withField("expected_changed_by", feed.changedBy())
                 .withField("expected_start", feed.start())
                 .withField("expected_end", feed.end());
+        return feed.bookedCount() == null ? revision : revision.withField("expected_booked_count", feed.bookedCount());
     }
 
     /** In a group, records the revision under {@code revisionId} instead of the group's ID. */

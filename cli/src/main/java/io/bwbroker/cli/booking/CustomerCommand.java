@@ -9,7 +9,6 @@ import io.bwbroker.client.Json;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.WrittenOffException;
 import java.io.PrintWriter;
-import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.concurrent.Callable;
@@ -58,11 +57,6 @@ abstract class CustomerCommand implements Callable<Integer> {
 
     final ReferenceResolver createResolver(FederationClient federation) {
         return new ReferenceResolver(federation, connection.getCustomer());
-    }
-
-    final void printSilentDomains(FederationClient federation) {
-        SilentDomains.printWarning(
-                federation, Duration.ZERO, command.commandLine().getErr());
     }
 
     /** Returns the zone in which times are printed. */

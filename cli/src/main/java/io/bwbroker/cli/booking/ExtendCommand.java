@@ -12,11 +12,13 @@ import io.bwbroker.client.Feed;
 import io.bwbroker.client.FeedRevision;
 import io.bwbroker.client.Refusal;
 import io.bwbroker.client.Reservation;
+import io.bwbroker.client.RetryRules;
 import io.bwbroker.core.model.names.Identifiers;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -52,6 +54,8 @@ public final class ExtendCommand extends CustomerCommand {
     @Mixin
     private LabelOptions labelOptions = new LabelOptions();
 
+    private final Map<String, ReleaseHistory> historiesByOrigin = new HashMap<>();
+
     @Override
     int run(FederationClient federation, PrintWriter output) {
         if (!Identifiers.isValidRequestId(name)) {
@@ -61,16 +65,19 @@ public final class ExtendCommand extends CustomerCommand {
         FeedRevision revision = FeedRevision.EMPTY.withExtraTime(extraTime);
         List<Feed> feeds = selectFeeds(federation);
         Set<String> refusals = new TreeSet<>();
-        feeds.stream()
-                .filter(feed -> !isSeparateBackup(feed, feeds) && !hasInheritedExtension(federation, feed))
+        Map<Boolean, List<Feed>> feedsByIsBackupOnly = feeds.stream()
+                .filter(feed -> isSeparateBackup(feed, feeds) || !hasInheritedExtension(federation, feed))
+                .collect(Collectors.partitioningBy(
+                        feed -> isSeparateBackup(feed, feeds) || hasCancelledPrimary(federation, feed)));
+        feedsByIsBackupOnly.getOrDefault(false, List.of()).stream()
                 .collect(Collectors.groupingBy(
                         Feed::origin,
                         TreeMap::new,
                         Collectors.mapping(Feed::feedId, Collectors.toCollection(TreeSet::new))))
                 .forEach((origin, feedIds) -> extendFeeds(federation.getClient(origin), feedIds, revision)
                         .forEach(refusal -> refusals.add(describeRefusal(origin, refusal))));
-        for (Feed feed : feeds) {
-            if (refusals.isEmpty() && isSeparateBackup(feed, feeds)) {
+        for (Feed feed : feedsByIsBackupOnly.getOrDefault(true, List.of())) {
+            if (refusals.isEmpty()) {
                 String backupId = Lookups.listBookedParts(feed, true).getFirst().requestId();
                 Optional.ofNullable(federation
                                 .getClient(feed.origin())
@@ -88,6 +95,10 @@ public final class ExtendCommand extends CustomerCommand {
             output.println(
                     "A refusal is final for this NAME and these feeds. Try a shorter --duration, or fewer feeds, under another NAME.");
         }
+        if (ids.isEmpty()) {
+            output.flush();
+            SilentDomains.requireAnswers(federation, RetryRules.RESPONSE_TIMEOUT);
+        }
         return refusals.isEmpty() ? 0 : 1;
     }
 
@@ -104,7 +115,6 @@ public final class ExtendCommand extends CustomerCommand {
                     .distinct()
                     .toList();
         }
-        printSilentDomains(federation);
         Instant earliestEnd = Instant.now().minus(MAX_END_AGE);
         List<Feed> feeds = labelOptions.requireFeeds(federation).stream()
                 .filter(feed -> !feed.isReleased() && feed.end().isAfter(earliestEnd))
@@ -127,6 +137,24 @@ public final class ExtendCommand extends CustomerCommand {
                         .anyMatch(other -> other.origin().equals(feed.origin())
                                 && RowFeeds.getFirstRetryId(other.feedId())
                                         .equals(Lookups.createRetryId(feed.feedId(), 1)));
+    }
+
+    /** Returns whether only a backup remains of {@code feed}. Throws if its revision would buy any other time that the customer has released. */
+    private boolean hasCancelledPrimary(FederationClient federation, Feed feed) {
+        BrokerClient origin = federation.getClient(feed.origin());
+        if (!Lookups.isUnfinished(feed)
+                || !historiesByOrigin
+                        .computeIfAbsent(feed.origin(), _ -> new ReleaseHistory(origin))
+                        .hasCancelledGap(feed)
+                || origin.getRevision(feed.feedId(), name).isPresent()) {
+            return false;
+        }
+        if (RowFeeds.hasPrimary(feed) || Lookups.listBookedParts(feed, true).isEmpty()) {
+            throw new CommandException(
+                    "nothing was extended, because a part of %s was released, and the extension would buy it again. Extend one leg with reserve --extends, or complete the feed with Change in the console"
+                            .formatted(feed.feedId()));
+        }
+        return true;
     }
 
     /** A sync carries extra time over when it books a row's feed at another origin, or again after a termination. */

@@ -8,6 +8,7 @@ import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.Feed;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationFilter;
+import io.bwbroker.client.RetryRules;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,6 +64,7 @@ public final class LabelOptions {
                 .flatMap(List::stream)
                 .toList();
         if (feeds.isEmpty()) {
+            SilentDomains.requireAnswers(federation, RetryRules.RESPONSE_TIMEOUT);
             throw new CommandException("no feed has the label " + String.join(" and ", labels)
                     + "; `bwbroker get ID` shows the labels of one");
         }

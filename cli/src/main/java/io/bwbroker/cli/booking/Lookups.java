@@ -86,6 +86,12 @@ public final class Lookups {
                 .flatMap(Optional::stream);
     }
 
+    /** Returns whether {@code version} has the request ID of a reroute or of a revision's reservation. */
+    public static boolean isMadeByOrigin(Reservation version) {
+        return version.requestId().matches("(reroute|revision)-\\d+")
+                || version.requestId().startsWith(version.feedId() + ":");
+    }
+
     /** Returns nothing if {@code requestId} is invalid, unused or written off. */
     public static Optional<Reservation> findReservation(BrokerClient origin, String requestId) {
         try {

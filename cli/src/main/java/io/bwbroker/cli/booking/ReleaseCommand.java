@@ -13,6 +13,7 @@ import io.bwbroker.client.Feed;
 import io.bwbroker.client.Json;
 import io.bwbroker.client.Refund;
 import io.bwbroker.client.Reservation;
+import io.bwbroker.client.RetryRules;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
@@ -59,9 +60,6 @@ public final class ReleaseCommand extends CustomerCommand {
         if ((id == null) == labelOptions.parseLabels().isEmpty() || (id == null && onlyReservation)) {
             throw new CommandException("exactly one of ID and --label is required, and --reservation needs ID");
         }
-        if (id == null) {
-            printSilentDomains(federation);
-        }
         List<Target> targets = id != null
                 ? createResolver(federation).resolveReferences(id).stream()
                         .limit(onlyReservation ? 1 : Long.MAX_VALUE)
@@ -76,6 +74,10 @@ public final class ReleaseCommand extends CustomerCommand {
             printRefunds(targets, federation.getDirectory().currency(), output);
         } else {
             releaseTargets(federation, targets, output);
+        }
+        if (id == null) {
+            output.flush();
+            SilentDomains.requireAnswers(federation, RetryRules.RESPONSE_TIMEOUT);
         }
         return 0;
     }
@@ -128,7 +130,7 @@ public final class ReleaseCommand extends CustomerCommand {
         }
         // Only the origin knows which time of its own replacements is the extra time.
         return versions.reversed().stream()
-                .filter(version -> !isMadeByOrigin(version))
+                .filter(version -> !Lookups.isMadeByOrigin(version))
                 .findFirst()
                 .orElse(named);
     }
@@ -186,12 +188,6 @@ public final class ReleaseCommand extends CustomerCommand {
 
     private static boolean isExtension(Reservation reservation) {
         return reservation.replaces() == null && !reservation.requestId().equals(reservation.feedId());
-    }
-
-    /** Returns whether {@code version} has the request ID of a reroute or of a revision's reservation. */
-    private static boolean isMadeByOrigin(Reservation version) {
-        return version.requestId().matches("(reroute|revision)-\\d+")
-                || version.requestId().startsWith(version.feedId() + ":");
     }
 
     /** Returns whether one reservation carries both the end of the row of {@code extension} and later time. The row may have a new feed. */

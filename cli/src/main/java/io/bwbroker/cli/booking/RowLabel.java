@@ -7,25 +7,37 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The label in which {@code book} stores a feed's row as it last applied it. Hashes keep it within 256 bytes.
  *
  * @param backupSettled false if the request for the row's backup was still to follow
  * @param hashes {@link #hashValue} of the row's ID, and of each of its values and labels
+ * @param baseline the feed's {@link Shift} at which, without its extra time, it would have the row's times; null if unknown
+ * @param trailer a letter for the kind of total or footnote that has ended the file, or the empty string
  */
-public record RowLabel(Lineage lineage, boolean backupSettled, Instant start, Instant end, Set<String> hashes) {
+public record RowLabel(
+        Lineage lineage,
+        boolean backupSettled,
+        Instant start,
+        Instant end,
+        Set<String> hashes,
+        @Nullable Shift baseline,
+        String trailer) {
     public static final String NAME = Labels.RESERVED_PREFIX + "row";
     public static final String ID_COLUMN = "request_id";
 
     private static final int HASH_BYTES = 5;
     private static final Pattern FORMAT =
-            Pattern.compile("2,(\\d{1,9}),(\\d{1,9}),([^,]*),([01]),(\\d{1,12}),(\\d{1,12}),(.+)");
+            Pattern.compile("2,(\\d{1,9}),(\\d{1,9}),([^,]*),([01]),(\\d{1,12}),(\\d{1,12}),(.+?)"
+                    + "(?:,@(-?\\d{1,12}):(-?\\d{1,12}))?(?:,!([a-z]))?");
 
     /**
      * How a feed came to be booked. It never changes.
@@ -48,11 +60,19 @@ public record RowLabel(Lineage lineage, boolean backupSettled, Instant start, In
                         fields.group(4).equals("1"),
                         Instant.ofEpochSecond(Long.parseLong(fields.group(5))),
                         Instant.ofEpochSecond(Long.parseLong(fields.group(6))),
-                        Set.copyOf(List.of(fields.group(7).split(",", -1)))));
+                        Set.copyOf(List.of(fields.group(7).split(",", -1))),
+                        fields.group(8) == null
+                                ? null
+                                : new Shift(Long.parseLong(fields.group(8)), Long.parseLong(fields.group(9))),
+                        Objects.requireNonNullElse(fields.group(10), "")));
     }
 
     public static Lineage getLineage(Map<String, String> labels) {
         return parseLabel(labels).map(RowLabel::lineage).orElse(Lineage.UNKNOWN);
+    }
+
+    public static String getTrailer(Map<String, String> labels) {
+        return parseLabel(labels).map(RowLabel::trailer).orElse("");
     }
 
     public static boolean hasRowId(Map<String, String> labels, String rowId) {
@@ -73,7 +93,7 @@ public record RowLabel(Lineage lineage, boolean backupSettled, Instant start, In
     }
 
     public String encodeLabel() {
-        return "2,%s,%s,%s,%s,%s,%s,%s"
+        return "2,%s,%s,%s,%s,%s,%s,%s%s%s"
                 .formatted(
                         lineage.generation,
                         lineage.firstGeneration,
@@ -81,6 +101,8 @@ public record RowLabel(Lineage lineage, boolean backupSettled, Instant start, In
                         backupSettled ? 1 : 0,
                         start.getEpochSecond(),
                         end.getEpochSecond(),
-                        String.join(",", new TreeSet<>(hashes)));
+                        String.join(",", new TreeSet<>(hashes)),
+                        baseline == null ? "" : ",@" + baseline.startS() + ":" + baseline.movedS(),
+                        trailer.isEmpty() ? "" : ",!" + trailer);
     }
 }

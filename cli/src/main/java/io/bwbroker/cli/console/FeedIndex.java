@@ -120,8 +120,12 @@ record FeedIndex(SortedMap<String, OriginMonitor> monitorsByOrigin) {
 
     /** Returns the origins that do not answer and have no known feed with {@code label}. */
     List<String> listUnrelatedStaleOrigins(String label) {
-        Set<String> relatedOrigins =
-                listConfirmedFeeds(label).stream().map(FeedSummary::origin).collect(Collectors.toSet());
+        return listStaleOrigins(
+                listConfirmedFeeds(label).stream().map(FeedSummary::origin).collect(Collectors.toSet()));
+    }
+
+    /** Returns the origins that do not answer, apart from {@code relatedOrigins}. */
+    List<String> listStaleOrigins(Set<String> relatedOrigins) {
         return pollOrigins().getOrDefault(Freshness.STALE, List.of()).stream()
                 .filter(origin -> !relatedOrigins.contains(origin))
                 .toList();

@@ -20,6 +20,7 @@ record FeedSummary(
         String origin,
         String feedId,
         @Nullable String changedBy,
+        @Nullable Long bookedCount,
         String status,
         String source,
         String destination,
@@ -38,6 +39,7 @@ record FeedSummary(
         return new FeedSummary(
                 origin,
                 feedId,
+                null,
                 null,
                 WRITTEN_OFF,
                 source,
@@ -58,6 +60,7 @@ record FeedSummary(
                 feed.origin().intern(),
                 feed.feedId(),
                 feed.changedBy(),
+                feed.bookedCount(),
                 (feed.health().equals("ok") ? state : feed.health()).intern(),
                 feed.source().intern(),
                 feed.destination().intern(),
@@ -81,6 +84,7 @@ record FeedSummary(
         return new FeedSummary(
                 request.getOrigin(),
                 request.requestId(),
+                null,
                 null,
                 request.writtenOff() ? WRITTEN_OFF : request.outcome().name().toLowerCase(Locale.ROOT),
                 request.source(),

@@ -7,11 +7,13 @@ import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationFilter;
 import io.bwbroker.client.WrittenOffException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -50,6 +52,9 @@ final class OriginMonitor {
     private final Map<String, Event> releasesByFeedId = new ConcurrentHashMap<>();
     /** The terminations since which their feed has lacked a working leg. A later release of the remainder does not hide them. */
     private final Map<String, Event> terminationsByFeedId = new ConcurrentHashMap<>();
+
+    /** The feeds whose last event is {@code unprotected}. Only {@code eventPoll} uses it. */
+    private final Set<String> unprotectedFeedIds = new HashSet<>();
 
     private final PolledValue<Boolean> listing = new PolledValue<>(this::listFeeds, RELOAD_TIMEOUT, RELOAD_IDLE_FACTOR);
     private final PolledValue<Freshness> eventPoll = new PolledValue<>(this::applyEvents, RELOAD_TIMEOUT, 0);
@@ -174,9 +179,13 @@ final class OriginMonitor {
         if (event.type().equals("released") || event.type().equals("terminated")) {
             releasesByFeedId.put(event.feedId(), event);
         }
+        // An origin reports that the other leg still works just before the termination.
+        boolean otherLegWorks = event.type().equals("unprotected")
+                ? unprotectedFeedIds.add(event.feedId())
+                : unprotectedFeedIds.remove(event.feedId());
         switch (event.type()) {
-            case "terminated" -> terminationsByFeedId.put(event.feedId(), event);
-            case "restored", "unprotected", "protected" -> terminationsByFeedId.remove(event.feedId());
+            case "terminated" -> terminationsByFeedId.compute(event.feedId(), (_, _) -> otherLegWorks ? null : event);
+            case "restored", "unprotected", "protected", "confirmed" -> terminationsByFeedId.remove(event.feedId());
             default -> {}
         }
         if (pastEventsRead) {

@@ -9,6 +9,7 @@ import io.bwbroker.client.FeedRevision;
 import io.bwbroker.client.Group;
 import io.bwbroker.client.Json;
 import io.bwbroker.client.Quote;
+import io.bwbroker.client.RejectedException;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationRequest;
 import io.bwbroker.client.WrittenOffException;
@@ -72,7 +73,12 @@ record Purchases(Viewer viewer, FeedIndex index) {
         if (parameters.getFlag("quote_first")) {
             requestsById.forEach((requestId, request) -> requireAvailable(client, requestId, request));
         }
-        Group group = client.reserveGroup(parameters.getText("group_id"), requestsById, revisionsByFeedId);
+        Group group;
+        try {
+            group = client.reserveGroup(parameters.getText("group_id"), requestsById, revisionsByFeedId);
+        } catch (RejectedException rejection) {
+            group = LegacyPurchases.bookRejectedGroup(client, parameters, rejection);
+        }
         try {
             index.getMonitor(origin)
                     .refreshSummaries(
@@ -124,7 +130,7 @@ record Purchases(Viewer viewer, FeedIndex index) {
                 key.origin(), key.feedId(), null, revision, quote, computeRunningMicros(client, key.feedId(), quote));
     }
 
-    private static long getCreditMicros(Quote quote) {
+    static long getCreditMicros(Quote quote) {
         return Objects.requireNonNullElse(quote.replacedCreditMicros(), 0L);
     }
 
@@ -161,9 +167,10 @@ record Purchases(Viewer viewer, FeedIndex index) {
 
     private List<Member> quoteNewFeed(Parameters row) {
         String origin = viewer.findOrigin(row.getText("source"));
+        Instant start = row.hasField("start") ? row.getTime("start") : null;
         ReservationRequest.Builder request = ReservationRequest.between(
                         row.getText("source"), row.getText("destination"), row.getCount("mbps"))
-                .start(row.hasField("start") ? row.getTime("start") : null)
+                .start(start)
                 .duration(Duration.ofSeconds(row.getCount("duration_s")))
                 .labels(row.getTextsByName("labels"))
                 .maxPriceMicros(row.hasField("max_price_micros") ? row.getValue("max_price_micros", Long.class) : null)
@@ -178,8 +185,10 @@ record Purchases(Viewer viewer, FeedIndex index) {
         // The primary is not booked yet, so the quote names its path where the purchase names its ID.
         request.protectable(false)
                 .diverseFromPath(primary.quote().available() ? primary.quote().path() : null);
+        // Without a start, each quote would take the second of its own arrival.
+        request.start(primary.quote().start());
         Member backup = quoteRequest(origin, primary.id() + ":backup", request.build());
-        request.diverseFromPath(null).diverseFrom(primary.id());
+        request.diverseFromPath(null).diverseFrom(primary.id()).start(start);
         return List.of(primary, new Member(origin, backup.id(), request.build(), null, backup.quote(), 0));
     }
 

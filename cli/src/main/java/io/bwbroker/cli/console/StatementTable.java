@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** A statement for the page. That of a label omits the origins that do not answer and have no known feed with it. */
+/** A statement for the page. It omits and names the carriers that do not answer, and have no known site, or no known feed with its label. */
 record StatementTable(
         List<Statement.Line> lines,
         int unsettledCount,
@@ -29,8 +29,10 @@ record StatementTable(
                 parameters.getZone("zone"),
                 false));
         String label = parameters.hasField("label") ? parameters.getText("label") : null;
-        List<String> omittedOrigins = label == null ? List.of() : index.listUnrelatedStaleOrigins(label);
         federation.addOrigins(index.listOriginsWithFeeds());
+        List<String> omittedOrigins = label == null
+                ? index.listStaleOrigins(federation.listOrigins())
+                : index.listUnrelatedStaleOrigins(label);
         statement.addFromOrigins(federation, omittedOrigins, label == null ? null : FeedIndex.createLabelFilter(label));
         StringBuilder csv = new StringBuilder();
         try {

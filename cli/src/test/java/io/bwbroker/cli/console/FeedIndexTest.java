@@ -50,6 +50,7 @@ class FeedIndexTest {
                 "d1",
                 "r" + index,
                 null,
+                null,
                 status,
                 source,
                 "studio",

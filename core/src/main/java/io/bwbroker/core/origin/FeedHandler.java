@@ -69,7 +69,7 @@ public record FeedHandler(Coordinator coordinator, CustomerHandler customers, Gr
             String customer, String feedId, FeedRevision normalized, GapSplits splits, PendingCall<FeedStatus> call) {
         Runnable retry = () -> quoteRevision(customer, feedId, normalized, splits, call);
         loadFeed(customer, feedId, Reply.Kind.NOT_FOUND, call, feed -> {
-            Revisions.checkPreconditions(feed.feed(), normalized);
+            Revisions.checkPreconditions(feed, normalized);
             FeedPlanner.Plan plan =
                     splits.resolveRevision(feed, normalized, Revisions.reviseIntent(feed.getIntent(), normalized));
             if (splits.awaitQuotes(call, retry)) {

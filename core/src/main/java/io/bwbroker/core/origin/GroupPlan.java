@@ -175,7 +175,7 @@ final class GroupPlan {
                     Reply.Kind.PARAMETER_MISMATCH, "revision_id", revisionId + " was used outside this group");
         }
         if (recovered == null) {
-            Revisions.checkPreconditions(feed.feed(), revision);
+            Revisions.checkPreconditions(feed, revision);
         }
         FeedPlanner.Plan plan = recovered == null
                 ? splits.resolveRevision(feed, revision, Revisions.reviseIntent(feed.getIntent(), revision))

@@ -92,7 +92,10 @@ final class RequestSyntax {
                 default -> {}
             }
             if (revision.getClearedFieldsList().contains(name)
-                    || (revision.getRelease() && !name.equals("release") && !name.equals("revision_id"))) {
+                    || (revision.getRelease()
+                            && !name.equals("release")
+                            && !name.equals("revision_id")
+                            && !name.startsWith("expected_"))) {
                 throw new InvalidInputException(
                         revision.getRelease() ? "release" : "clear",
                         "cannot be combined with a value of " + JSON_NAMES.getOrDefault(name, name));

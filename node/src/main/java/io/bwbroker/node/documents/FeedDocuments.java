@@ -15,6 +15,7 @@ import io.bwbroker.proto.Reservation;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.TreeMap;
 
 /** Writes feeds, and the outcomes and quotes of their revisions. */
@@ -29,6 +30,8 @@ public final class FeedDocuments {
         writeLeg(json, "", intent.getPrimary());
         Json.writeTime(json, "start", intent.getStartS());
         Json.writeTime(json, "end", intent.getEndS());
+        json.writeNumberField("start_shift_s", intent.getStartShiftS());
+        json.writeNumberField("moved_s", intent.getMovedS());
         json.writeBooleanField("backup", intent.getBackupsCount() > 0);
         if (intent.getBackupsCount() > 0) {
             writeLeg(
@@ -51,10 +54,18 @@ public final class FeedDocuments {
         if (!FeedLabels.getRetainedLabels(feed).isEmpty()) {
             ReservationDocuments.writeLabels(json, "retained_labels", FeedLabels.getRetainedLabels(feed));
         }
+        if (feed.getLabelRemovalTimesSCount() > 0) {
+            json.writeObjectFieldStart("removed_labels");
+            for (Map.Entry<String, Long> removal : new TreeMap<>(feed.getLabelRemovalTimesSMap()).entrySet()) {
+                Json.writeTime(json, removal.getKey(), removal.getValue());
+            }
+            json.writeEndObject();
+        }
         json.writeStringField("state", state.getState(nowS));
         json.writeStringField("health", state.getHealth(nowS).name().toLowerCase(Locale.ROOT));
         json.writeNumberField("net_micros", state.getNetMicros());
         json.writeStringField("changed_by", feed.getChangedBy());
+        json.writeNumberField("booked_count", state.listBooked().size());
         Json.writeTimeMs(json, "created_at", feed.getCreatedMs());
         Json.writeStrings(
                 json,

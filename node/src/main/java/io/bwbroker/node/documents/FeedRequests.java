@@ -30,6 +30,7 @@ public final class FeedRequests {
             "expected_changed_by",
             "expected_start",
             "expected_end",
+            "expected_booked_count",
             "release",
             "clear");
 
@@ -79,6 +80,7 @@ public final class FeedRequests {
             case "max_total_micros" -> revision.setMaxTotalMicros(field.getLong());
             case "expected_changed_by" -> revision.setExpectedChangedBy(field.getString());
             case "expected_start" -> revision.setExpectedStartS(field.getTimeS());
+            case "expected_booked_count" -> revision.setExpectedBookedCount(field.getLong());
             case "expected_end" -> revision.setExpectedEndS(field.getTimeS());
             case "max_cost_micros" -> revision.setMaxCostMicros(field.getLong());
             case "revision_id" -> revision.setRevisionId(field.getString());

@@ -5,9 +5,11 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.bwbroker.cli.booking.Lookups;
+import io.bwbroker.cli.booking.ReleaseHistory;
 import io.bwbroker.cli.booking.RowFeeds;
 import io.bwbroker.cli.booking.RowLabel;
 import io.bwbroker.cli.booking.RowLabel.Lineage;
+import io.bwbroker.cli.booking.Shift;
 import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.client.Feed;
 import io.bwbroker.client.Reservation;
@@ -18,7 +20,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A row as {@code book} last applied it. It is the base of a three-way merge: a value that differs from it in the file was
@@ -35,7 +39,7 @@ record AppliedRow(RowLabel label) {
                 .forEach(hashes::add);
         Labels.removeReserved(row.labels())
                 .forEach((name, value) -> hashes.add(RowLabel.hashValue(LABEL_PREFIX + name, value)));
-        return new AppliedRow(new RowLabel(lineage, backupSettled, row.start(), row.end(), hashes));
+        return new AppliedRow(new RowLabel(lineage, backupSettled, row.start(), row.end(), hashes, null, ""));
     }
 
     /** Returns the names of the labels that {@code feed} has from its row. In a feed of an earlier release, any label may be one. */
@@ -51,7 +55,27 @@ record AppliedRow(RowLabel label) {
         Set<String> hashes = new HashSet<>(label.hashes());
         hashes.remove(RowLabel.hashValue("backup", "no"));
         hashes.add(RowLabel.hashValue("backup", "yes"));
-        return new AppliedRow(new RowLabel(label.lineage(), true, label.start(), label.end(), hashes));
+        return new AppliedRow(new RowLabel(
+                label.lineage(), true, label.start(), label.end(), hashes, label.baseline(), label.trailer()));
+    }
+
+    AppliedRow withBaselineAndTrailer(@Nullable Shift baseline, String trailer) {
+        return new AppliedRow(new RowLabel(
+                label.lineage(), label.backupSettled(), label.start(), label.end(), label.hashes(), baseline, trailer));
+    }
+
+    /** Returns the end of {@code target} without extra time, or null if that is ambiguous. {@code target} is a result of {@link #mergeRow}. */
+    @Nullable
+    Instant findOwnEnd(ScheduleRow row, ScheduleRow target, Feed feed, ReleaseHistory history) {
+        if (!row.end().equals(label.end()) || (!row.start().equals(label.start()) && needsBothBounds(row, feed))) {
+            return row.end();
+        }
+        return findExtraTime(feed, history).map(target.end()::minus).orElse(null);
+    }
+
+    /** Returns whether {@code feed} has extra time, or may have. */
+    boolean hasExtraTime(Feed feed, ReleaseHistory history) {
+        return findExtraTime(feed, history).filter(Duration::isZero).isEmpty();
     }
 
     /** Returns whether any value or label of {@code row} was edited. */
@@ -64,13 +88,17 @@ record AppliedRow(RowLabel label) {
         return listEditedColumns(row).stream().anyMatch(columns::contains);
     }
 
-    /** Returns {@code feed} with the values that were edited in {@code row}. {@code history} is that of its origin. */
+    /** Returns {@code feed} with the values that were edited in {@code row}. {@code history} is that of its origin. Returns null if that needs the extra time, and it is ambiguous. */
+    @Nullable
     ScheduleRow mergeRow(ScheduleRow row, Feed feed, ReleaseHistory history) {
         ScheduleRow current = ScheduleRow.of(feed);
         List<String> edited = listEditedColumns(row);
         // A limit from elsewhere was meant for the purchase of that time, and not for a new one.
         boolean limitStays = List.of("reroute percent").containsAll(edited);
         ScheduleRow interval = mergeInterval(row, feed, history);
+        if (interval == null) {
+            return null;
+        }
         return new ScheduleRow(
                 row.number(),
                 row.requestId(),
@@ -85,34 +113,77 @@ record AppliedRow(RowLabel label) {
                 mergeLabels(row.labels(), feed.labels()));
     }
 
-    private ScheduleRow mergeInterval(ScheduleRow row, Feed feed, ReleaseHistory history) {
+    private @Nullable ScheduleRow mergeInterval(ScheduleRow row, Feed feed, ReleaseHistory history) {
         boolean startEdited = !row.start().equals(label.start());
         boolean endEdited = !row.end().equals(label.end());
-        if (!startEdited && !endEdited) {
-            return row.withInterval(feed.start(), feed.end());
-        }
-        Instant extendedEnd = row.end().plus(computeExtraTime(row, feed, history));
         Instant start = startEdited ? row.start() : feed.start();
-        Instant end = endEdited ? extendedEnd : feed.end();
-        // One bound of the row and one of a feed that was moved to another time would span the time between them.
-        boolean disjoint = !feed.start().isBefore(label.end()) || !feed.end().isAfter(label.start());
-        return disjoint || !end.isAfter(start)
-                ? row.withInterval(row.start(), extendedEnd)
-                : row.withInterval(start, end);
+        if (!endEdited && !(startEdited && needsBothBounds(row, feed))) {
+            return row.withInterval(start, feed.end());
+        }
+        // A row with the feed's end includes all extra time, however much that is.
+        return findExtraTime(feed, history)
+                .map(extraTime -> row.end().plus(computeKeptExtraTime(row, feed, extraTime)))
+                .or(() -> Optional.of(feed.end()).filter(row.end()::equals))
+                .map(end -> row.withInterval(isDisjoint(feed) || !end.isAfter(start) ? row.start() : start, end))
+                .orElse(null);
     }
 
-    /** Returns the time that was added elsewhere after the end, or zero if {@code row} now includes it. */
-    private Duration computeExtraTime(ScheduleRow row, Feed feed, ReleaseHistory history) {
+    /** Returns whether an edit of the start of {@code row} also applies its end. */
+    private boolean needsBothBounds(ScheduleRow row, Feed feed) {
+        return isDisjoint(feed) || !feed.end().isAfter(row.start());
+    }
+
+    /** One bound of the row and one of a feed that was moved to another time would span the time between them. */
+    private boolean isDisjoint(Feed feed) {
+        return !feed.start().isBefore(label.end()) || !feed.end().isAfter(label.start());
+    }
+
+    /** Returns {@code extraTime}, or zero if it is negative or {@code row} now includes it. */
+    private Duration computeKeptExtraTime(ScheduleRow row, Feed feed, Duration extraTime) {
         Duration duration = Duration.between(label.start(), label.end());
-        Duration extraTime = findExtraTime(feed, history);
         boolean moved = !row.start().isBefore(label.start()) || row.end().isBefore(label.end());
         boolean included = !row.getDuration().equals(duration)
                 && (row.end().equals(feed.end()) || (moved && row.getDuration().equals(duration.plus(extraTime))));
         return extraTime.isNegative() || included ? Duration.ZERO : extraTime;
     }
 
+    /** Returns by how much changes other than moves have put the end of {@code feed} after the row's, or nothing if that is ambiguous. */
+    private Optional<Duration> findExtraTime(Feed feed, ReleaseHistory history) {
+        Shift baseline = label.baseline();
+        if (baseline != null) {
+            Shift revised = Shift.of(feed).minus(baseline);
+            Optional<Duration> ifOnlyRevised = computeExtraTime(feed, revised);
+            Optional<Duration> extraTime = ifOnlyRevised
+                    .filter(Duration::isZero)
+                    .or(() -> computeExtraTime(feed, revised.plus(history.sumReplacements(feed))))
+                    .or(() -> ifOnlyRevised);
+            if (extraTime.isPresent()) {
+                return extraTime;
+            }
+        }
+        return computeExtraTime(feed, Shift.ZERO).or(() -> inferExtraTime(feed, history));
+    }
+
+    /** Returns nothing unless {@code shift} accounts for the start of {@code feed}. */
+    private Optional<Duration> computeExtraTime(Feed feed, Shift shift) {
+        return Optional.of(Duration.between(label.end().plusSeconds(shift.movedS()), feed.end()))
+                .filter(_ -> label.start().plusSeconds(shift.startS()).equals(feed.start()));
+    }
+
+    /** An earlier release has counted no moves. The estimate then holds only if the feed's purchases confirm it. */
+    private Optional<Duration> inferExtraTime(Feed feed, ReleaseHistory history) {
+        Duration estimate = estimateExtraTime(feed, history);
+        boolean endsWithinRow = !feed.end().isAfter(label.end())
+                && Duration.between(feed.start(), feed.end()).compareTo(Duration.between(label.start(), label.end()))
+                        <= 0;
+        return Optional.of(estimate)
+                .filter(_ -> endsWithinRow
+                        || (Comparators.max(estimate, Duration.ZERO).equals(history.computeBoughtExtraTime(feed))
+                                && !history.hasInheritedStart(feed)));
+    }
+
     /** A feed whose start was changed elsewhere may have been moved, or only have become longer or shorter at its start. */
-    private Duration findExtraTime(Feed feed, ReleaseHistory history) {
+    private Duration estimateExtraTime(Feed feed, ReleaseHistory history) {
         Instant movedEnd = feed.start().plus(Duration.between(label.start(), label.end()));
         Duration ifResized = Duration.between(label.end(), feed.end());
         Duration ifMoved = Duration.between(movedEnd, feed.end());

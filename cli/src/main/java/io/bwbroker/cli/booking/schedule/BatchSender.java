@@ -2,6 +2,7 @@ package io.bwbroker.cli.booking.schedule;
 
 import com.google.common.collect.Maps;
 import io.bwbroker.cli.booking.Lookups;
+import io.bwbroker.cli.booking.ReleaseHistory;
 import io.bwbroker.cli.booking.ReservationPrinter;
 import io.bwbroker.cli.booking.ReserveCommand;
 import io.bwbroker.cli.booking.RowFeeds;
@@ -216,13 +217,19 @@ final class BatchSender {
     static boolean hasChanged(Feed feed, BrokerClient origin) {
         return origin.getFeed(feed.feedId())
                 .filter(present -> !present.isReleased()
+                        && present.reservations().stream()
+                                        .filter(Reservation::isBooked)
+                                        .count()
+                                == feed.reservations().stream()
+                                        .filter(Reservation::isBooked)
+                                        .count()
                         && FeedRevision.EMPTY
                                 .withExpectedFeed(present)
                                 .equals(FeedRevision.EMPTY.withExpectedFeed(feed)))
                 .isEmpty();
     }
 
-    /** If {@code conditional}, the origin revises only feeds that are as the plan has read them. */
+    /** If {@code conditional}, the origin revises and releases only feeds that are as the plan has read them. */
     private List<BookingResult> sendGroup(Batch batch, BrokerClient origin, boolean conditional) {
         Map<String, ScheduleRow> rowsById = new HashMap<>();
         Map<String, ReservationRequest> requests = new LinkedHashMap<>();
@@ -243,10 +250,10 @@ final class BatchSender {
             }
         }
         int revisedCount = revisions.size();
+        FeedRevision release = FeedRevision.RELEASE.withRevisionId(ReleaseHistory.RELEASE_REVISION_ID);
         batch.releases().stream()
                 .filter(feed -> feed.origin().equals(batch.origin()))
-                .forEach(feed -> revisions.put(
-                        feed.feedId(), FeedRevision.RELEASE.withRevisionId(ReleaseHistory.RELEASE_REVISION_ID)));
+                .forEach(feed -> revisions.put(feed.feedId(), conditional ? release.withExpectedFeed(feed) : release));
         // The ID is random, since each run compares anew.
         Group group = origin.reserveGroup(
                 RowFeeds.GROUP_ID_PREFIX + Lookups.computeHash(UUID.randomUUID().toString()), requests, revisions);

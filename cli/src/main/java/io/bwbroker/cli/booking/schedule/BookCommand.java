@@ -1,6 +1,7 @@
 package io.bwbroker.cli.booking.schedule;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.bwbroker.cli.booking.Lookups;
 import io.bwbroker.cli.booking.ReservationPrinter;
 import io.bwbroker.cli.support.CommandException;
@@ -13,6 +14,7 @@ import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationRequest;
 import io.bwbroker.client.RetryRules;
+import io.bwbroker.core.model.names.Identifiers;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -120,6 +122,8 @@ public final class BookCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command = CommandSpec.create();
 
+    private String trailer = "";
+
     @Override
     public Integer call() throws InterruptedException {
         if (decimalSeparator != null && decimalSeparator != '.' && decimalSeparator != ',') {
@@ -161,10 +165,35 @@ public final class BookCommand implements Callable<Integer> {
     }
 
     private Schedule fetchSchedule(Set<String> rowIds, FederationClient federation, BookedFeeds booked) {
-        var ownResults = new EarlierResults(file.resolveSibling(getFileStem() + ".results.csv"), rowIds, federation);
+        var ownResults = openOwnResults(rowIds, federation);
         var earlierResults = resultsFile == null ? ownResults : new EarlierResults(resultsFile, rowIds, federation);
         return new ScheduleFinder(getFileStem(), sheetName, rowIds, booked, ownResults, federation)
-                .fetchSchedule(scheduleName, sync, earlierResults);
+                .fetchSchedule(
+                        scheduleName,
+                        sync,
+                        trailer,
+                        earlierResults,
+                        new DeletedRows(file.resolveSibling(getFileStem() + ".deleted.txt")));
+    }
+
+    private EarlierResults openOwnResults(Set<String> rowIds, FederationClient federation) {
+        return new EarlierResults(file.resolveSibling(getFileStem() + ".results.csv"), rowIds, federation);
+    }
+
+    /** The worksheets of a workbook share their results file, so that shows no deletion with {@code --sheet}. */
+    private void recordDeletedRows(Schedule schedule, Set<String> rowIds, FederationClient federation) {
+        if (!sync || dryRun || sheetName != null) {
+            return;
+        }
+        try {
+            Set<String> deletedIds =
+                    Sets.filter(openOwnResults(rowIds, federation).listDeletedIds(), Identifiers::isValidRequestId);
+            schedule.deletedRows()
+                    .addFeeds(BookedFeeds.fetch(deletedIds, federation).streamAll(), schedule);
+        } catch (IOException | CommandException failure) {
+            printNote("warning: a deleted row that was released elsewhere stays released if you add it again: "
+                    + failure);
+        }
     }
 
     private Map<Column, String> parseHeadings() {
@@ -189,6 +218,7 @@ public final class BookCommand implements Callable<Integer> {
                 () -> federation.getDirectory().currency(),
                 errors);
         List<ScheduleRow> rows = parser.parseRows();
+        trailer = parser.findTrailer();
         if (rows.isEmpty() && errors.listMessages().isEmpty()) {
             throw new CommandException(file + " has no rows below its header");
         }
@@ -261,6 +291,7 @@ public final class BookCommand implements Callable<Integer> {
                 reviewed = createReviewedPlan(rows, rowIds, federation, BookedFeeds.fetch(rowIds, federation));
                 results = applyPlan(reviewed, sender);
             }
+            recordDeletedRows(reviewed.schedule(), rowIds, federation);
             results.sort(Comparator.<BookingResult>comparingLong(
                             result -> result.row().number())
                     .thenComparing(BookingResult::backup));

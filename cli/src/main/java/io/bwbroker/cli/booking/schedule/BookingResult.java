@@ -1,6 +1,8 @@
 package io.bwbroker.cli.booking.schedule;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Range;
+import io.bwbroker.cli.booking.BookedLeg;
 import io.bwbroker.cli.booking.Lookups;
 import io.bwbroker.cli.booking.RowFeeds;
 import io.bwbroker.cli.booking.RowLabel;
@@ -157,7 +159,7 @@ record BookingResult(
                 .sum();
         String health = feed.health().equals("ok") ? null : feed.feedId() + " is " + feed.health();
         return new BookingResult(
-                leg.applyBookedValues(row),
+                applyBookedValues(row, leg),
                 backup,
                 Outcome.CONFIRMED,
                 current,
@@ -203,5 +205,17 @@ record BookingResult(
 
     boolean isSuccessful() {
         return outcome.exitCode == 0;
+    }
+
+    /** Returns {@code row} with the sites, the bandwidth and the interval that are booked in {@code leg}. There must be a part. */
+    private static ScheduleRow applyBookedValues(ScheduleRow row, BookedLeg leg) {
+        Reservation current = leg.getCurrentPart();
+        ScheduleRow booked =
+                row.withSites(current.source(), current.destination()).withMbps(current.mbps());
+        return leg.findGaps().isEmpty() && !leg.isLeftBehind()
+                ? booked.withInterval(leg.feed().start(), leg.feed().end())
+                : booked.withInterval(
+                        current.start(),
+                        leg.parts().stream().map(Reservation::end).reduce(current.end(), Comparators::max));
     }
 }

@@ -45,10 +45,16 @@ final class EarlierResults {
         this.federation = federation;
     }
 
-    /** Returns the unfinished feeds that the previous run has confirmed, and that have no row any more. */
-    List<Feed> fetchDeletedFeeds() {
+    /** Returns the IDs of the rows and backups of the previous run that the file no longer has. */
+    Set<String> listDeletedIds() {
         return resultsById.get().keySet().stream()
                 .filter(id -> !rowIds.contains(id) && !rowIds.contains(id.replace(RowFeeds.BACKUP_SUFFIX, "")))
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the unfinished feeds that the previous run has confirmed, and that have no row any more. */
+    List<Feed> fetchDeletedFeeds() {
+        return listDeletedIds().stream()
                 .gather(Gatherers.mapConcurrent(BookedFeeds.MAX_CONCURRENT_LOOKUPS, this::fetchConfirmedFeed))
                 .flatMap(Optional::stream)
                 .filter(feed -> Lookups.isUnfinished(feed) && !rowIds.contains(feed.feedId()))

@@ -11,6 +11,7 @@ import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.Locale;
@@ -32,6 +33,9 @@ final class IntervalParser {
     /** Matches what a time column's name may have in brackets instead of a zone. */
     private static final Pattern ZONELESS_QUALIFIER =
             Pattern.compile("(?i)|local( time)?|24 ?h|[dmyhs]+([-/.: T]+[dmyhs]+)+");
+
+    private static final Pattern POSSIBLE_RANGE =
+            Pattern.compile("(?i)(?!.*\\dT\\d).*(?:\\d|[AP]\\.?M?\\.?)-(0\\d):?([0-5]\\d)");
 
     record Interval(Instant start, Instant end) {}
 
@@ -64,10 +68,31 @@ final class IntervalParser {
             Duration duration = cells.parseCell(row, Column.DURATION, _ -> parseDuration(row));
             return start == null || duration == null
                     ? null
-                    : new Interval(start.instant(), start.instant().plus(duration));
+                    : createInterval(row, start, start.instant().plus(duration));
         }
         Bound end = parseBound(row, Column.END, Column.END_DATE, start);
-        return start == null || end == null ? null : new Interval(start.instant(), end.instant());
+        if (start == null || end == null) {
+            return null;
+        }
+        return end.time().zone() == null
+                ? createInterval(row, start, end.instant())
+                : new Interval(start.instant(), end.instant());
+    }
+
+    /** Returns null after an error: in 10:30pm-03:00, the offset is more likely an end if the row does end at 03:00. */
+    private @Nullable Interval createInterval(Row row, Bound start, Instant end) {
+        return cells.parseCell(row, Column.START, cell -> {
+            Matcher range = POSSIBLE_RANGE.matcher(cell);
+            if (range.matches()) {
+                LocalTime rangeEnd = LocalTime.of(Integer.parseInt(range.group(1)), Integer.parseInt(range.group(2)));
+                Duration rangeDuration = Duration.ofSeconds(rangeEnd.toSecondOfDay())
+                        .minus(start.time().timeOfDay());
+                if (Duration.between(start.instant(), end).equals(rangeDuration.plusDays(1))) {
+                    throw new InvalidValueException(TimeText.RANGE_PROBLEM);
+                }
+            }
+            return new Interval(start.instant(), end);
+        });
     }
 
     /** {@code start} is null for the start itself, and if that has an error. */

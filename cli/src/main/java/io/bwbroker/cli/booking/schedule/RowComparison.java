@@ -1,11 +1,16 @@
 package io.bwbroker.cli.booking.schedule;
 
+import com.google.common.collect.Range;
+import io.bwbroker.cli.booking.BookedLeg;
 import io.bwbroker.cli.booking.Lookups;
+import io.bwbroker.cli.booking.ReleaseHistory;
 import io.bwbroker.cli.booking.RowFeeds;
 import io.bwbroker.cli.booking.RowLabel;
 import io.bwbroker.cli.booking.RowLabel.Lineage;
+import io.bwbroker.cli.booking.Shift;
 import io.bwbroker.cli.booking.schedule.BookingPlan.Step;
 import io.bwbroker.cli.booking.schedule.BookingResult.Outcome;
+import io.bwbroker.cli.support.text.Formats;
 import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.FederationClient;
@@ -17,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -152,7 +158,10 @@ final class RowComparison {
         Decision addition = row.end().isAfter(options.now())
                 ? planAddition(row, row, null, schedule.name(), List.of())
                 : staysReleased;
-        if (options.overwrite() || getHistory(feed).isReleasedBySync(feed) || wasDeletedByLegacySync(row, feed)) {
+        if (options.overwrite()
+                || getHistory(feed).isReleasedBySync(feed)
+                || wasDeletedByLegacySync(row, feed)
+                || schedule.deletedRows().containsFeed(feed)) {
             return addition;
         }
         AppliedRow applied = findAppliedRow(row, feed);
@@ -161,6 +170,9 @@ final class RowComparison {
         if ((!edited || findOwner(feed).equals(schedule.name()))
                 && getHistory(feed).isTerminated(feed, _ -> true)) {
             ScheduleRow target = mergeRow(row, feed, applied);
+            if (target == null) {
+                return rejectAmbiguousRow(row, feed);
+            }
             return target.end().isAfter(options.now())
                     ? planAddition(row, target, feed, findOwner(feed), List.of())
                     : staysReleased;
@@ -218,7 +230,15 @@ final class RowComparison {
         AppliedRow applied = findAppliedRow(row, feed);
         Feed backupFeed = findBackupFeed(feed, otherFeeds);
         ScheduleRow current = ScheduleRow.of(feed);
-        ScheduleRow target = skipMissedTime(options.overwrite() ? row : mergeRow(row, feed, applied), feed);
+        Feed base = findUnfinishedMove(feed, otherFeeds).orElse(feed);
+        ScheduleRow merged = options.overwrite()
+                ? row
+                : mergeRow(row, base, base.equals(feed) ? applied : findAppliedRow(row, base));
+        if (merged == null) {
+            return rejectAmbiguousRow(row, base);
+        }
+        ScheduleRow target =
+                skipMissedTime(base.equals(feed) ? merged : merged.withSites(row.source(), merged.destination()), feed);
         if (!Lookups.isUnfinished(feed)) {
             return target.hasSameService(current)
                     ? reportResults(row, BookingResult.listResults(row, feed))
@@ -276,9 +296,39 @@ final class RowComparison {
         if (unchanged && repair == Repair.BLOCKED) {
             return new Decision(row, null, BookingResult.listUnrepairedResults(row, feed, blockedMessage), otherFeeds);
         }
-        return unchanged && !repairs
+        if (target.countLabels() > LabelColumns.MAX_COUNT && (repairs || !unchanged)) {
+            return rejectLabels(row, feed);
+        }
+        return unchanged
+                        && !repairs
+                        && (target.countLabels() > LabelColumns.MAX_COUNT || !isLabelOutdated(feed, applied))
                 ? new Decision(row, null, BookingResult.listResults(row, feed), otherFeeds)
-                : planRevision(row, target, feed, repairs, otherFeeds);
+                : planRevision(row, target, feed, base, repairs, otherFeeds);
+    }
+
+    /** Returns the feed from which a sync has begun to move the row to {@code feed}. It can have changed since, and counts until {@code feed} is changed elsewhere. */
+    private static Optional<Feed> findUnfinishedMove(Feed feed, List<Feed> otherFeeds) {
+        Lineage lineage = RowLabel.getLineage(feed.mergeLabels());
+        boolean changedElsewhere = !feed.changedBy().startsWith(RowFeeds.GROUP_ID_PREFIX)
+                && !List.of(feed.feedId(), feed.feedId() + RowFeeds.BACKUP_SUFFIX)
+                        .contains(feed.changedBy());
+        return otherFeeds.stream()
+                .filter(other -> !changedElsewhere
+                        && !other.origin().equals(feed.origin())
+                        && Range.closedOpen(
+                                        lineage.firstGeneration(),
+                                        Math.max(lineage.firstGeneration(), lineage.generation()))
+                                .contains(
+                                        RowLabel.getLineage(other.mergeLabels()).generation()))
+                .findFirst();
+    }
+
+    /** Returns whether the row of {@code feed} is to be stored again, although no value changes. */
+    private boolean isLabelOutdated(Feed feed, AppliedRow applied) {
+        RowLabel label = applied.label();
+        return (label.lineage().fileHash().equals(schedule.fileHash())
+                        && !label.trailer().equals(schedule.trailer()))
+                || (options.overwrite() && applied.hasExtraTime(feed, getHistory(feed)));
     }
 
     /** Release afa51d9 booked a lost primary again as a new feed, and left the backup in the old one. */
@@ -295,14 +345,14 @@ final class RowComparison {
                 ? reportResults(row, listResults(row, feed, backupFeed))
                 : new Decision(
                         row,
-                        planRevision(row, target, feed, false, List.of()).step(),
+                        planRevision(row, target, feed, feed, false, List.of()).step(),
                         List.of(BookingResult.of(row, true, backupFeed)),
                         List.of());
     }
 
-    private ScheduleRow mergeRow(ScheduleRow row, Feed feed, AppliedRow applied) {
+    private @Nullable ScheduleRow mergeRow(ScheduleRow row, Feed feed, AppliedRow applied) {
         ScheduleRow target = applied.mergeRow(row, feed, getHistory(feed));
-        return row.backup() && !target.backup() && !isBackupCancelled(feed, applied)
+        return target != null && row.backup() && !target.backup() && !isBackupCancelled(feed, applied)
                 ? target.withEndAndBackup(target.end(), true)
                 : target;
     }
@@ -356,6 +406,9 @@ final class RowComparison {
     /** {@code predecessor} is the feed that the new one continues, if any. A sync books only the remaining time again. */
     private Decision planAddition(
             ScheduleRow row, ScheduleRow target, @Nullable Feed predecessor, String owner, List<Feed> releases) {
+        if (predecessor != null && target.countLabels() > LabelColumns.MAX_COUNT) {
+            return rejectLabels(row, predecessor);
+        }
         int generation = booked.streamFeeds(row.requestId())
                 .mapToInt(feed -> RowLabel.getLineage(feed.mergeLabels()).generation() + 1)
                 .max()
@@ -368,11 +421,13 @@ final class RowComparison {
         boolean running = options.sync()
                 && target.start().isBefore(earliestStart)
                 && target.end().isAfter(now);
+        ScheduleRow requested = running ? target.withInterval(now, target.end()) : target;
         ScheduleRow labelled = addLabels(
-                running ? target.withInterval(now, target.end()) : target,
+                requested,
                 owner,
-                AppliedRow.of(
-                        row, new Lineage(generation, first.firstGeneration(), first.fileHash()), !target.backup()));
+                AppliedRow.of(row, new Lineage(generation, first.firstGeneration(), first.fileHash()), !target.backup())
+                        .withBaselineAndTrailer(
+                                computeBaseline(row, requested, predecessor, Shift.ZERO), schedule.trailer()));
         return new Decision(
                 row,
                 new Step(row, labelled, createBackupTarget(labelled, predecessor), null, false),
@@ -380,12 +435,31 @@ final class RowComparison {
                 releases);
     }
 
+    /** {@code target} was merged from {@code base}. */
     private Decision planRevision(
-            ScheduleRow row, ScheduleRow target, Feed feed, boolean repairs, List<Feed> releases) {
-        ScheduleRow labelled =
-                addLabels(target, findOwner(feed), AppliedRow.of(row, RowLabel.getLineage(feed.mergeLabels()), true));
+            ScheduleRow row, ScheduleRow target, Feed feed, Feed base, boolean repairs, List<Feed> releases) {
+        Shift shift = feed.movedS() == null
+                ? Shift.ZERO
+                : Shift.of(feed).plus(Shift.between(feed.start(), feed.end(), target.start(), target.end()));
+        ScheduleRow labelled = addLabels(
+                target,
+                findOwner(feed),
+                AppliedRow.of(row, RowLabel.getLineage(feed.mergeLabels()), true)
+                        .withBaselineAndTrailer(computeBaseline(row, target, base, shift), schedule.trailer()));
         return new Decision(
                 row, new Step(row, labelled, createBackupTarget(labelled, feed), feed, repairs), List.of(), releases);
+    }
+
+    /** Returns {@link RowLabel#baseline} for a feed that has {@code shift} once it equals {@code target}, which continues {@code feed}. */
+    private @Nullable Shift computeBaseline(ScheduleRow row, ScheduleRow target, @Nullable Feed feed, Shift shift) {
+        Instant ownEnd = feed == null || options.overwrite()
+                ? row.end()
+                : findAppliedRow(row, feed).findOwnEnd(row, target, feed, getHistory(feed));
+        return ownEnd == null
+                ? null
+                : shift.minus(new Shift(
+                        ChronoUnit.SECONDS.between(row.start(), target.start()),
+                        ChronoUnit.SECONDS.between(row.end(), ownEnd)));
     }
 
     /** Returns {@code target} with the values that the backup of {@code feed} was given elsewhere. */
@@ -425,6 +499,22 @@ final class RowComparison {
 
     private static Decision reportResults(ScheduleRow row, List<BookingResult> results) {
         return new Decision(row, null, results, List.of());
+    }
+
+    private Decision rejectAmbiguousRow(ScheduleRow row, Feed feed) {
+        return rejectRow(
+                row,
+                Outcome.CHANGED,
+                "the start of %s was changed elsewhere, and its history does not show how much of it is extra time; sync once with its end %s in the row, or use --overwrite"
+                        .formatted(feed.feedId(), Formats.formatTime(feed.end(), options.zone())));
+    }
+
+    private static Decision rejectLabels(ScheduleRow row, Feed feed) {
+        return rejectRow(
+                row,
+                Outcome.CHANGED,
+                "with those that were added elsewhere, %s would have more than %d labels; remove one, or use --overwrite"
+                        .formatted(feed.feedId(), LabelColumns.MAX_COUNT));
     }
 
     private static Decision rejectRow(ScheduleRow row, Outcome outcome, String error) {

@@ -69,7 +69,12 @@ final class ScheduleFinder {
     }
 
     /** {@code explicitName} is the value of {@code --schedule}. */
-    Schedule fetchSchedule(@Nullable String explicitName, boolean sync, EarlierResults earlierResults) {
+    Schedule fetchSchedule(
+            @Nullable String explicitName,
+            boolean sync,
+            String trailer,
+            EarlierResults earlierResults,
+            DeletedRows deletedRows) {
         String name = explicitName != null ? explicitName : findName(sync);
         List<Feed> deletedFeeds = new ArrayList<>();
         List<Feed> keptFeeds = new ArrayList<>();
@@ -83,7 +88,7 @@ final class ScheduleFinder {
                     .filter(feed -> !feed.mergeLabels().containsKey(Labels.SCHEDULE))
                     .forEach(deletedFeeds::add);
         }
-        return new Schedule(name, fileHash, deletedFeeds, keptFeeds, earlierResults);
+        return new Schedule(name, fileHash, trailer, deletedFeeds, keptFeeds, earlierResults, deletedRows);
     }
 
     /**

@@ -108,6 +108,18 @@ final class ScheduleParser {
         return noteRows;
     }
 
+    /** Returns a letter for the kind of note that ends the table: {@code n}, or the first of a total's label. Empty if a feed ends it. */
+    String findTrailer() {
+        if (table.rows().isEmpty() || !isNote(table.rows().getLast())) {
+            return "";
+        }
+        return table.rows().getLast().cells().stream()
+                .filter(cell -> TOTAL_LABEL.matcher(cell).matches())
+                .findFirst()
+                .map(cell -> cell.substring(0, 1).toLowerCase(Locale.ROOT))
+                .orElse("n");
+    }
+
     /** A line with fewer cells than the header is no note, since it may be a feed with another delimiter. */
     private boolean isNote(Row row) {
         List<String> values =

@@ -150,6 +150,11 @@ record ScheduleRow(
         return formatValues(ZoneOffset.UTC).equals(other.formatValues(ZoneOffset.UTC));
     }
 
+    /** Omits the reserved labels. */
+    int countLabels() {
+        return Labels.removeReserved(labels).size();
+    }
+
     Duration getDuration() {
         return Duration.between(start, end);
     }

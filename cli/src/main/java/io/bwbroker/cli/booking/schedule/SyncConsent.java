@@ -111,6 +111,10 @@ final class SyncConsent {
                     "--max-releases " + releaseCount,
                     "The plan releases %d of the schedule's %d feeds, or their backups; check that the file is complete"
                             .formatted(releaseCount, plan.feedCount()));
+        } else if (maxReleaseCount == null && schedule.deletedFeeds().stream().anyMatch(schedule::lacksTrailerOf)) {
+            risksByOption.put(
+                    "--max-releases " + releaseCount,
+                    "The plan releases feeds, and the file lacks the total or footnote that ended it; check that it is complete");
         }
         return risksByOption;
     }

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import io.bwbroker.cli.booking.schedule.Row.Display;
 import io.bwbroker.cli.booking.schedule.Row.Value;
 import io.bwbroker.cli.support.text.Characters;
+import io.bwbroker.cli.support.text.Zones;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -15,8 +16,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Converts a workbook's cells to text that keeps their whole value and does not depend on a locale. */
 final class WorkbookCells {
@@ -31,6 +36,10 @@ final class WorkbookCells {
     /** These suffixes name no zone. Any other may, so an unknown one is an error. */
     private static final Pattern ZONELESS_SUFFIX =
             Pattern.compile("\\(?(HRS?|HOURS|UHR|MINS?|LT|LOCAL|KO|FT|START|END|LIVE|TB[ACD])\\)?");
+
+    /** Matches a zone in words. Only UK is resolved; the others are errors. */
+    private static final Pattern ZONE_NAME = Pattern.compile(
+            "(?i)\\b(?:UK|UTC|GMT|Eastern|Central|Mountain|Pacific|Zulu)\\b(?:/\\w+)?|\\b(?!(?:local|start|end|air|kick|off|KO|match|venue|full|half)\\b)[a-z]+ time\\b");
 
     private static final Pattern ESCAPED_CHARACTER = Pattern.compile("_x(\\p{XDigit}{4})_");
     private static final Pattern ISO_TIME =
@@ -146,13 +155,34 @@ final class WorkbookCells {
                 : appendZone(formatTime(number.doubleValue(), epoch, section.codes()), section);
     }
 
+    /** Several zones make the text unreadable as a time, and so an error. */
     private static Value appendZone(Value time, CellFormat.Section section) {
-        String suffix = section.literals().getLast().strip();
-        return section.codes().contains("h")
-                        && ZONE_SUFFIX.matcher(suffix).matches()
-                        && !ZONELESS_SUFFIX.matcher(suffix).matches()
-                ? new Value(time.text() + " " + suffix, time.display())
-                : time;
+        if (!section.codes().contains("h")) {
+            return time;
+        }
+        List<String> literals = section.literals();
+        String zones = IntStream.range(0, literals.size())
+                .mapToObj(index -> findZone(literals.get(index).strip(), index == literals.size() - 1))
+                .filter(Objects::nonNull)
+                .collect(Collectors.joining(" "));
+        return zones.isEmpty() ? time : new Value(time.text() + " " + zones, time.display());
+    }
+
+    /** Returns the part of a format's {@code literal} that names a zone or may, or null. */
+    private static @Nullable String findZone(String literal, boolean last) {
+        if (last && ZONE_SUFFIX.matcher(literal).matches()) {
+            return ZONELESS_SUFFIX.matcher(literal).matches() ? null : literal;
+        }
+        String zone = Zones.findZoneInHeading(literal);
+        if (zone != null) {
+            return zone;
+        }
+        Matcher name = ZONE_NAME.matcher(literal);
+        if (name.find()) {
+            return name.group();
+        }
+        // Two letters in lower case are more likely a word, such as the French "et".
+        return Zones.findAbbreviationInHeading(literal.length() > 2 ? literal.toUpperCase(Locale.ROOT) : literal);
     }
 
     /** The strict dialect stores times as ISO 8601 text, and a time of day without a date or with one in 1899. */

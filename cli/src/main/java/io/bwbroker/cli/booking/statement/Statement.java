@@ -7,9 +7,11 @@ import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.cli.support.text.PeriodOptions.Period;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.FederationClient;
+import io.bwbroker.client.Feed;
 import io.bwbroker.client.Hop;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationFilter;
+import io.bwbroker.core.model.feed.FeedLabels;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -55,7 +57,22 @@ public final class Statement {
             BigInteger netMicros) {}
 
     /** What the charges and credits of a feed are dated and grouped by. */
-    private record Service(Instant start, Map<String, String> labels) {}
+    private record Service(Instant start, Map<String, String> labels, Map<String, Instant> removalTimesByLabel) {
+        Service(Instant start, Map<String, String> labels) {
+            this(start, labels, Map.of());
+        }
+
+        Service(Feed feed) {
+            this(feed.start(), feed.mergeLabels(), Objects.requireNonNullElse(feed.removedLabels(), Map.of()));
+        }
+
+        /** Returns whether the feed has lost the label {@code name} since {@code time}. */
+        boolean isRemovedSince(String name, Instant time) {
+            return Stream.of(name, FeedLabels.ALL_NAMES)
+                    .anyMatch(key ->
+                            !removalTimesByLabel.getOrDefault(key, Instant.MIN).isBefore(time));
+        }
+    }
 
     private record Entry(
             Instant time, String reservationId, String carrier, String group, boolean credit, long micros) {}
@@ -93,8 +110,7 @@ public final class Statement {
         Map<String, Service> servicesByFeedId = new HashMap<>();
         if (needsFeeds) {
             origin.listFeeds(ReservationFilter.ALL)
-                    .forEach(
-                            feed -> servicesByFeedId.put(feed.feedId(), new Service(feed.start(), feed.mergeLabels())));
+                    .forEach(feed -> servicesByFeedId.put(feed.feedId(), new Service(feed)));
         }
         Map<String, Map<String, String>> firstLabelsByFeedId = new HashMap<>();
         Consumer<Reservation> consumer = reservation -> {
@@ -105,14 +121,15 @@ public final class Statement {
             Map<String, String> labels = new HashMap<>(outdated ? Map.of() : reservation.labels());
             if (!reservation.isBooked()) {
                 firstLabelsByFeedId.getOrDefault(reservation.feedId(), Map.of()).forEach(labels::remove);
+                labels.keySet().removeIf(name -> feed.isRemovedSince(name, reservation.createdAt()));
             }
             labels.putAll(feed.labels());
             if (labelFilter == null || labelFilter.test(labels)) {
                 addReservation(reservation, new Service(feed.start(), labels));
             }
         };
-        // A label of the first reservation was the feed's, and so is no other's own. The listing may have that one
-        // last.
+        // An earlier release has recorded no removals. A label of the first reservation was the feed's, and so is no
+        // other's own. The listing may have that one last.
         List<Reservation> deferred = new ArrayList<>();
         origin.list(ReservationFilter.ALL).forEach(reservation -> {
             Service feed = servicesByFeedId.get(reservation.feedId());

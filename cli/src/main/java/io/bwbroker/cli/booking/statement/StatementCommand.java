@@ -7,6 +7,7 @@ import io.bwbroker.cli.support.text.PeriodOptions;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.RetryRules;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -46,16 +47,19 @@ public final class StatementCommand implements Callable<Integer> {
         Statement statement = new Statement(new Statement.Options(
                 periodOptions.parsePeriod(), byServiceDate, grouping, periodOptions.getZone(), itemized));
         try (FederationClient federation = connection.openFederation()) {
-            SilentDomains.printWarning(
-                    federation,
-                    RetryRules.RESPONSE_TIMEOUT,
-                    command.commandLine().getErr());
+            federation.awaitSilentDomains(RetryRules.RESPONSE_TIMEOUT);
             statement.addFromOrigins(
                     federation, List.of(), labelOptions.parseLabels().isEmpty() ? null : labelOptions::matchesLabels);
             statement.write(
                     command.commandLine().getOut(), federation.getDirectory().currency());
+            command.commandLine().getOut().flush();
+            printWarnings(statement);
+            SilentDomains.requireAnswers(federation, Duration.ZERO);
         }
-        command.commandLine().getOut().flush();
+        return 0;
+    }
+
+    private void printWarnings(Statement statement) {
         if (statement.listLines().stream().map(Statement.Line::group).toList().equals(List.of("", "TOTAL"))) {
             command.commandLine()
                     .getErr()
@@ -68,6 +72,5 @@ public final class StatementCommand implements Callable<Integer> {
                     .println("warning: " + statement.getUnsettledCount()
                             + " reservations are pending or releasing, so the statement may still change");
         }
-        return 0;
     }
 }

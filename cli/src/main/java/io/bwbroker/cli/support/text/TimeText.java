@@ -22,6 +22,9 @@ public record TimeText(
         Duration timeOfDay,
         boolean hasMeridiem,
         @Nullable String zone) {
+    public static final String RANGE_PROBLEM =
+            "is ambiguous: it can be a range or have an offset; write one time, and a space before an offset";
+
     /** A lone hour needs a suffix, and 0.50 is a spreadsheet's fraction of a day. */
     private static final String CLOCK = "(?!0\\.)(?<hour>\\d\\d?)(?=[:.]\\d\\d| ?(?:[AP]\\.?M|[AP]\\b|H|UHR))"
             + "(?:(?:[:.]| ?H ?)(?<minute>\\d\\d)(?::(?<second>\\d\\d)(?:[.,](?<fraction>\\d+))?)?)?"
@@ -94,8 +97,7 @@ public record TimeText(
                 || endHour >= startHour
                 || endHour < MIN_COMMON_OFFSET_HOURS
                 || endHour + 24 - startHour <= MAX_OVERNIGHT_RANGE_HOURS) {
-            throw new InvalidValueException(
-                    "is ambiguous: it can be a range or have an offset; write one time, and a space before an offset");
+            throw new InvalidValueException(RANGE_PROBLEM);
         }
     }
 

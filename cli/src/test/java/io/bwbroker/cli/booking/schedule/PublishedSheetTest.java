@@ -78,6 +78,7 @@ class PublishedSheetTest {
             start,Duration (h),Minutes | 2028-02-19 15:00,1.7,100 | 2028-02-19T15:00 | 2028-02-19T16:42
             date,start,end | 2028-02-19,7:30pm-05:00,10:30pm-05:00 | 2028-02-20T00:30 | 2028-02-20T03:30
             date,start,end | 2028-02-19,3:00pm-05:00,5:00pm-05:00 | 2028-02-19T20:00 | 2028-02-19T22:00
+            date,start,end | 2028-02-19,10:30pm-03:00,3:00am -03:00 | 2028-02-20T01:30 | 2028-02-20T06:00
             start,duration | 19 Feb 2028 11 AM-0800,2h | 2028-02-19T19:00 | 2028-02-19T21:00
             start,Hours,Minutes | 2028-02-19 15:00,0,45 | 2028-02-19T15:00 | 2028-02-19T15:45
             start,hours | 2028-02-19 15:00,2.5 | 2028-02-19T15:00 | 2028-02-19T17:30
@@ -108,6 +109,9 @@ class PublishedSheetTest {
             date,start,duration  | 2028-02-19,07:30pm-09:00,3h | it can be a range
             date,start,duration  | 2028-02-19,7:30am-09:00,3h | it can be a range
             date,start,duration  | 2028-02-19,11:30pm-03:00,3h | it can be a range
+            date,start,duration  | 2028-02-19,10:30pm-03:00,4h30m | it can be a range
+            date,start,end       | 2028-02-19,10:30pm-03:00,3:00am | it can be a range
+            start,duration       | 2028-02-19 22:00-05:00,7h | it can be a range
             date,start,duration  | 2028-02-19,9:00am-5:00,3h | it can be a range
             start,Hours,Minutes  | 2028-02-19 15:00,1.00,58 | is ambiguous beside Hours '1.00'
             start,Hours,Minutes  | 2028-02-19 15:00,1.5,100 | is ambiguous beside Hours '1.5'

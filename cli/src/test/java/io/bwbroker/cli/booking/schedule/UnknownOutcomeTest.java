@@ -50,7 +50,13 @@ class UnknownOutcomeTest {
 
         var options = new ScheduleComparison.Options(null, sync, false, ZoneOffset.UTC, Instant.now());
         var schedule = new Schedule(
-                "schedule", "", List.of(), List.of(), new EarlierResults(Path.of(""), Set.of(), federation));
+                "schedule",
+                "",
+                "",
+                List.of(),
+                List.of(),
+                new EarlierResults(Path.of(""), Set.of(), federation),
+                new DeletedRows(Path.of("")));
         BookingPlan plan = new ScheduleComparison(federation, booked, schedule, options).createPlan(rows);
         List<BookingResult> results = new BatchSender(federation, sync, rows).applyPlan(plan, () -> {});
 

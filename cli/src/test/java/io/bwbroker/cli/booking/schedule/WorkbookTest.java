@@ -138,6 +138,14 @@ class WorkbookTest {
             TBC     | 2028-07-02T15:00:00Z
             UK      | 2028-07-02T14:00:00Z
             CEST    | 2028-07-02T13:00:00Z
+            cest    | 2028-07-02T13:00:00Z
+            UTC +2  | 2028-07-02T13:00:00Z
+            [gmt+1] | 2028-07-02T14:00:00Z
+            UK time | 2028-07-02T14:00:00Z
+            local time | 2028-07-02T15:00:00Z
+            CEST "dd/mm" | 2028-07-02T13:00:00Z
+            Eastern | row 2: start '15:00:00 Eastern'
+            Madrid time | row 2: start '15:00:00 Madrid time'
             SAST    | row 2: start '15:00:00 SAST' has the zone abbreviation SAST
             """)
     void readsTheSuffixOfATimeFormat(String suffix, String expected) throws IOException {

@@ -241,7 +241,7 @@ public final class FeedEditor {
             feed.setChangedBy(Revisions.getRevisionId(revision, groupId));
         }
         if (revision.hasLabels()) {
-            FeedLabels.replaceLabels(feed, revision.getLabels().getValuesMap());
+            FeedLabels.replaceLabels(feed, revision.getLabels().getValuesMap(), arrivalMs);
         }
         if (revision.hasMaxPriceMicros()) {
             feed.setMaxPriceMicros(revision.getMaxPriceMicros());
@@ -410,7 +410,7 @@ public final class FeedEditor {
             intent.getPrimaryBuilder().setMbps(replacement.getMbps());
         }
         if (request.getLabelsCount() > 0) {
-            FeedLabels.replaceLabels(feed, request.getLabelsMap());
+            FeedLabels.replaceLabels(feed, request.getLabelsMap(), replacement.getArrivalMs());
         }
         if (request.hasMaxPriceMicros()) {
             feed.setMaxPriceMicros(request.getMaxPriceMicros());

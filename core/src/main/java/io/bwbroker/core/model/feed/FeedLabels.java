@@ -5,12 +5,18 @@ import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedOrBuilder;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Reads and writes {@code Feed.labels}. A client that knows nothing of schedules must not remove a feed from its own, so that map also
  * retains the reserved labels that such a client has replaced. They are no longer labels of the feed.
  */
 public final class FeedLabels {
+    /** The key in {@code Feed.label_removal_times_s} of the removals for which that map is full. It stands for every name. */
+    public static final String ALL_NAMES = "*";
+
+    private static final int MAX_REMOVED_COUNT = 16;
+
     /** No label's name has a colon. */
     private static final String RETAINED_PREFIX = ":";
 
@@ -32,7 +38,15 @@ public final class FeedLabels {
         return feed.getLabelsOrDefault(name, feed.getLabelsOrDefault(RETAINED_PREFIX + name, ""));
     }
 
-    static void replaceLabels(Feed.Builder feed, Map<String, String> labels) {
+    /** A released reservation keeps its labels, so the feed records which of them it has lost at {@code timeMs}. */
+    static void replaceLabels(Feed.Builder feed, Map<String, String> labels, long timeMs) {
+        for (String name : new TreeSet<>(getLabels(feed).keySet())) {
+            if (!labels.containsKey(name) && !name.startsWith(FeedEditor.RESERVED_LABEL_PREFIX)) {
+                boolean fits =
+                        feed.containsLabelRemovalTimesS(name) || feed.getLabelRemovalTimesSCount() < MAX_REMOVED_COUNT;
+                feed.putLabelRemovalTimesS(fits ? name : ALL_NAMES, timeMs / 1000);
+            }
+        }
         Map<String, String> retained = new TreeMap<>(getRetainedLabels(feed));
         retained.putAll(selectReserved(feed.getLabelsMap()));
         feed.clearLabelledRequestId().clearLabels().putAllLabels(labels);

@@ -3,6 +3,7 @@ package io.bwbroker.core.model.feed;
 import com.google.common.hash.Hashing;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRecord;
+import java.util.TreeMap;
 
 /** The fields of a feed that its customer's calls have set, and that do not follow from its reservations in any order. */
 public final class FeedSettings {
@@ -16,7 +17,7 @@ public final class FeedSettings {
 
     /** Returns {@code target}. It keeps {@code released}, which depends on the reservations. */
     public static Feed.Builder copySettings(Feed source, Feed.Builder target) {
-        target.clearLabels().clearMaxPriceMicros().clearReroutePercent();
+        target.clearLabels().clearLabelRemovalTimesS().clearMaxPriceMicros().clearReroutePercent();
         if (source.hasMaxPriceMicros()) {
             target.setMaxPriceMicros(source.getMaxPriceMicros());
         }
@@ -27,6 +28,7 @@ public final class FeedSettings {
                 .setFeedId(source.getFeedId())
                 .setIntent(source.getIntent())
                 .putAllLabels(source.getLabelsMap())
+                .putAllLabelRemovalTimesS(new TreeMap<>(source.getLabelRemovalTimesSMap()))
                 .setLabelledRequestId(source.getLabelledRequestId())
                 .setChangedBy(source.getChangedBy())
                 .setDeleted(source.getDeleted())

@@ -49,7 +49,9 @@ public final class ReducedIntents {
         intent.setPrimary(source.getPrimary())
                 .setStartS(source.getStartS())
                 .setEndS(source.getEndS())
-                .setShiftS(source.getShiftS());
+                .setShiftS(source.getShiftS())
+                .setStartShiftS(source.getStartShiftS())
+                .setMovedS(source.getMovedS());
     }
 
     static void applyCommonValues(FeedLeg common, String legId, FeedIntent.Builder intent) {

@@ -77,6 +77,7 @@ public final class Revisions {
                 .clearExpectedChangedBy()
                 .clearExpectedStartS()
                 .clearExpectedEndS()
+                .clearExpectedBookedCount()
                 .build();
         return !fields.equals(FeedRevision.getDefaultInstance())
                 && List.of("max_price_micros", "reroute_percent").containsAll(fields.getClearedFieldsList())
@@ -89,8 +90,9 @@ public final class Revisions {
                         .equals(FeedRevision.getDefaultInstance());
     }
 
-    /** Throws unless {@code feed} has the values that {@code revision} expects. */
-    public static void checkPreconditions(Feed feed, FeedRevision revision) {
+    /** Throws unless the feed of {@code state} has the values that {@code revision} expects. */
+    public static void checkPreconditions(FeedState state, FeedRevision revision) {
+        Feed feed = state.feed();
         if (revision.hasExpectedChangedBy()) {
             checkExpected("changed_by", revision.getExpectedChangedBy(), feed.getChangedBy());
         }
@@ -105,6 +107,10 @@ public final class Revisions {
                     "end",
                     Instant.ofEpochSecond(revision.getExpectedEndS()),
                     Instant.ofEpochSecond(feed.getIntent().getEndS()));
+        }
+        if (revision.hasExpectedBookedCount()) {
+            checkExpected("booked_count", revision.getExpectedBookedCount(), (long)
+                    state.listBooked().size());
         }
     }
 
@@ -122,9 +128,11 @@ public final class Revisions {
                 : old.getEndS() - old.getStartS() + revision.getExtendS();
         FeedIntent.Builder intent =
                 old.toBuilder().setStartS(startS).setEndS(revision.hasEndS() ? revision.getEndS() : startS + durationS);
-        intent.setShiftS(old.getShiftS()
-                + ExtraTimes.computeShiftS(
-                        startS - old.getStartS(), intent.getEndS() - old.getEndS() - revision.getExtendS()));
+        long startChangeS = startS - old.getStartS();
+        long endChangeS = intent.getEndS() - old.getEndS() - revision.getExtendS();
+        intent.setShiftS(old.getShiftS() + ExtraTimes.computeShiftS(startChangeS, endChangeS))
+                .setStartShiftS(old.getStartShiftS() + startChangeS)
+                .setMovedS(old.getMovedS() + Moves.computeMoveS(startChangeS, endChangeS));
         if (revision.hasSource()) {
             intent.getPrimaryBuilder().setSource(revision.getSource());
         }

@@ -44,6 +44,7 @@ final class RowModel {
     void applySync(boolean overwrite) {
         if (!listed) {
             feedValues.clear();
+            releasedElsewhere = false;
             return;
         }
         if (releasedElsewhere

@@ -642,6 +642,203 @@ class SyncIT extends SyncFixture {
         assertLegs("later", "18:00", "20:30", "primary");
     }
 
+    /** {@code steps} follow the booking of 19:00 to 21:00 at west-1. The last sync moves the row to 10:00 to 12:00. */
+    @ParameterizedTest
+    @CsvSource({
+        "relocated, extend; revise 18:50 21:20; sync east-1, 12:30",
+        "widened, extend; revise 18:50 21:30; sync east-1; revise 19:50 22:30, 12:30",
+        "moved, revise 18:30 21:00; revise 19:30 22:00, 12:00",
+        "returned, revise 18:30 21:00; revise 19:00 21:30, 12:00",
+        "narrowed, extend; revise 19:30 21:30; revise 18:30 20:30, 12:30",
+        "replaced, replace 18:30 21:00; replace 19:30 22:00; extend, 12:30",
+        "mixed, replace 20:00 22:00; sync west-2; revise 19:30 22:00; replace 19:45 22:45, 12:30",
+        "terminated, extend; revise 18:50 21:20; terminate; sync west-1, 12:30"
+    })
+    void keepsExactlyTheExtraTimeAfterChangesElsewhere(String history, String steps, String expectedEnd)
+            throws Exception {
+        String id = "history-" + history;
+        String source = "west-1";
+        runSync(0, "", createRow(id));
+        int stepIndex = 0;
+        for (String step : Splitter.on("; ").split(steps)) {
+            List<String> words = Splitter.on(' ').splitToList(step);
+            if (words.getFirst().equals("sync")) {
+                source = words.get(1);
+                runSync(0, "", createRow(id).replace("west-1", source));
+                continue;
+            }
+            Feed feed = getFeed(id);
+            BrokerClient origin = federation.getClient(feed.origin());
+            String changeId = id + "-" + stepIndex++;
+            switch (words.getFirst()) {
+                case "extend" -> runCommand(0, "extend extra " + id + " --duration 30m");
+                case "revise" ->
+                    origin.reviseFeed(
+                            feed.feedId(),
+                            changeId,
+                            FeedRevision.EMPTY.withStart(getTime(words.get(1))).withEnd(getTime(words.get(2))));
+                case "replace" ->
+                    origin.reserve(
+                            changeId,
+                            ReservationRequest.replacing(
+                                            feed.reservations().getFirst().requestId())
+                                    .start(getTime(words.get(1)))
+                                    .end(getTime(words.get(2)))
+                                    .build());
+                default -> {
+                    for (Reservation part : feed.reservations()) {
+                        terminateReservation(part);
+                    }
+                }
+            }
+        }
+
+        runSync(0, "", createRow(id, "10:00", "12:00").replace("west-1", source));
+
+        assertThat(getFeed(id)).returns(getTime("10:00"), Feed::start).returns(getTime(expectedEnd), Feed::end);
+    }
+
+    @Test
+    void reportsAmbiguousExtraTimeOfAFeedOfAnEarlierRelease() throws Exception {
+        federation.reserve(
+                "ambiguous",
+                createRequest(Map.of("book.schedule", "season@ambiguous")).build());
+        getWest()
+                .reviseFeed(
+                        "ambiguous",
+                        "start",
+                        FeedRevision.EMPTY.withStart(getTime("18:30")).withEnd(getTime("21:00")));
+        getWest().reviseFeed("ambiguous", "move", FeedRevision.EMPTY.withStart(getTime("19:30")));
+
+        assertThat(runSync(2, "", createRow("ambiguous", "10:00", "12:00"))).contains("how much of it is extra time");
+        assertLegs("ambiguous", "19:30", "22:00", "primary");
+
+        runSync(0, "", createRow("ambiguous", "19:30", "22:00"));
+        runSync(0, "", createRow("ambiguous", "10:00", "12:00"));
+        assertLegs("ambiguous", "10:00", "12:00", "primary");
+    }
+
+    @Test
+    void releasesNothingFromAFileThatHasLostItsTotal() throws Exception {
+        String total = "Total,,,18,,,,";
+        runSync(0, "", createRow("cut-1"), createRow("cut-2"), createRow("cut-3"));
+        runSync(0, "", createRow("cut-1"), "Week 2,,,,,,,", createRow("cut-2"), createRow("cut-3"), total);
+
+        assertThat(runSync(2, "", createRow("cut-1"))).contains("lacks the total", "--max-releases 2");
+        runSync(2, "", createRow("cut-1"), "Week 2,,,,,,,");
+        assertThat(listFeeds("cut-\\d")).hasSize(3);
+
+        runSync(0, "", createRow("cut-1"), createRow("cut-2"), total);
+        runSync(0, "", createRow("cut-1"), createRow("cut-2"));
+        runSync(0, "", createRow("cut-1"));
+        assertThat(listFeeds("cut-\\d")).hasSize(1);
+    }
+
+    @Test
+    void billsNoReleasedBackupUnderALabelThatARevisionHasRemoved() {
+        getWest().reserve("removed", createRequest(Map.of("client", "dropped")).build());
+        getWest()
+                .reserve(
+                        "removed-backup",
+                        createRequest(Map.of()).diverseFrom("removed").build());
+        getWest().release("removed-backup");
+
+        getWest().reviseFeed("removed", "labels", FeedRevision.EMPTY.withLabels(Map.of("desk", "d2")));
+
+        assertThat(runCommand(0, "statement --group-by client")).doesNotContain("dropped");
+    }
+
+    @Test
+    void namesTheCauseIfLabelsFromElsewhereExceedTheLimit() throws Exception {
+        List<String> names =
+                IntStream.range(0, 13).mapToObj(index -> "column" + index).toList();
+        String cells = "," + String.join(",", names);
+        Path file = Files.write(directory.resolve("full.csv"), List.of(HEADER + cells, createRow("full") + cells));
+        runCommand(0, "book " + file);
+        Map<String, String> labels = new HashMap<>(Map.of("match", "m1", "po", "4711"));
+        names.forEach(name -> labels.put(name, name));
+        getWest().reviseFeed("full", "labels", FeedRevision.EMPTY.withLabels(labels));
+        Files.write(file, List.of(HEADER + cells, createRow("full", "18:00", "20:00") + cells));
+
+        assertThat(runCommand(2, "book " + file + " --sync --yes")).contains("more than 14 labels");
+    }
+
+    @Test
+    void booksARowAgainThatWasReleasedElsewhereAndThenDeleted() throws Exception {
+        runSync(0, "", createRow("constant"), createRow("returning"));
+        runCommand(0, "release returning");
+        runSync(0, "", createRow("constant"));
+
+        runSync(0, "", createRow("constant"), createRow("returning"));
+        assertLegs("returning", "19:00", "21:00", "primary");
+
+        runCommand(0, "release returning");
+        runSync(1, "", createRow("constant"), createRow("returning"));
+        assertThat(listFeeds("returning")).isEmpty();
+    }
+
+    @Test
+    void keepsAChangeOfTheOldFeedOfAnUnfinishedMove() throws Exception {
+        runSync(0, "", createRow("racing"));
+        Feed old = getFeed("racing");
+        Map<String, String> labels = new HashMap<>(old.labels());
+        labels.put("book.row", labels.get("book.row").replaceFirst("^2,0,", "2,1,"));
+        federation.reserve("racing", createRequest(labels).source("east-1").build());
+        getWest().reviseFeed("racing", "extra", FeedRevision.EMPTY.withExtraTime(Duration.ofMinutes(30)));
+        assertThatThrownBy(() -> getWest().reviseFeed("racing", "stale", FeedRevision.RELEASE.withExpectedFeed(old)))
+                .hasMessageContaining("the feed has changed");
+
+        runSync(0, "", createRow("racing").replace("west-1", "east-1"));
+
+        assertThat(getFeed("racing")).returns("east", Feed::origin).returns(getTime("21:30"), Feed::end);
+    }
+
+    @Test
+    void rejectsARevisionOfAFeedThatHasLostALegSinceItWasRead() throws Exception {
+        runSync(0, "", addBackup(createRow("halved")));
+        FeedRevision revision = FeedRevision.EMPTY.withMbps(1).withExpectedFeed(getFeed("halved"));
+        getWest().release("halved");
+
+        assertThatThrownBy(() -> getWest().reviseFeed("halved", "shrink", revision))
+                .hasMessageContaining("the feed has changed");
+    }
+
+    @Test
+    void extendsOnlyTheBackupOfAReleasedPrimary() throws Exception {
+        runSync(0, "", addBackup(createRow("solo")));
+        runCommand(0, "release solo --reservation");
+
+        for (int count = 0; count < 2; count++) {
+            runCommand(0, "extend extra solo --duration 30m");
+            assertLegs("solo", "19:00", "21:30", "backup");
+        }
+    }
+
+    @Test
+    void buysNoReleasedPartWithAnExtension() throws Exception {
+        runSync(0, "", addBackup(createRow("gap")));
+        runCommand(0, "extend first gap --duration 30m");
+        runCommand(0, "release gap:backup:first");
+        List<String> expectedLegs = describeLegs(getFeed("gap"));
+
+        runCommand(0, "extend first gap --duration 30m");
+        assertThat(runCommand(2, "extend second gap --duration 30m")).contains("nothing was extended");
+
+        assertThat(describeLegs(getFeed("gap"))).isEqualTo(expectedLegs);
+    }
+
+    @Test
+    void booksARowAgainThatHasMovedToAnotherSchedule() throws Exception {
+        runSync(0, "", createRow("staying"), createRow("leaving"));
+        String command = "book " + writeFile("cup", createRow("final"), createRow("leaving")) + " --sync --yes";
+        assertThat(runCommand(0, command)).contains("belong to another schedule");
+        runSync(0, "", createRow("staying"));
+
+        runCommand(0, command);
+
+        assertLegs("leaving", "19:00", "21:00", "primary");
+    }
+
     @Test
     void printsTheCreditOfTheReplacementOfAnExtension() throws Exception {
         runSync(0, "", createRow("credited"));

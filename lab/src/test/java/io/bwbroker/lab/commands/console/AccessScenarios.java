@@ -3,6 +3,7 @@ package io.bwbroker.lab.commands.console;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.bwbroker.cli.console.ConsoleOptions;
 import io.bwbroker.cli.console.ConsoleOptions.View;
 import io.bwbroker.cli.console.ConsoleServer;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
 /** What each view and each browser may see and do. */
@@ -26,6 +28,23 @@ abstract class AccessScenarios extends ConsoleFixture {
         browser.awaitCount("#rate", 0);
         browser.clickShape("[data-link=ab]");
         browser.awaitText("#details", "Only the owner");
+    }
+
+    /** The quotes follow each other across the boundaries of three seconds. */
+    @Test
+    void quotesABackupWithTheStartOfItsPrimary() throws Exception {
+        ConsoleServer server = startConsole(View.CUSTOMER);
+        String token = signIn(server);
+        String body =
+                "{'feeds': [{'feed_id': 'now', 'source': 'stadium', 'destination': 'newsroom', 'mbps': 1, 'duration_s': 60, 'backup': true}]}";
+        Instant end = Instant.now().plusSeconds(3);
+        do {
+            String response = call(server, token, "quote", body);
+            JsonNode members = Json.MAPPER.readTree(response.substring(response.indexOf("\r\n\r\n")));
+            assertThat(members.at("/1/quote/start").asText())
+                    .isNotEmpty()
+                    .isEqualTo(members.at("/0/quote/start").asText());
+        } while (Instant.now().isBefore(end));
     }
 
     @Test

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.bwbroker.cli.console.ConsoleOptions;
 import io.bwbroker.cli.console.ConsoleOptions.View;
 import io.bwbroker.cli.console.ConsoleServer;
+import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.Feed;
 import io.bwbroker.client.FeedRevision;
@@ -52,6 +53,40 @@ abstract class StaleViewScenarios extends ConsoleFixture {
         browser.click("#book");
         browser.awaitText("#booking-result", "the feed has changed");
         assertThat(getFeed("s", "shared").labels()).isEqualTo(Map.of("centre", "sport"));
+    }
+
+    @Test
+    void buysNoPrimaryThatWasReleasedWhileTheFormWasOpen() throws Exception {
+        reserveFeed("halved", createRequest("arena", "studio", 1000).start(tomorrow));
+        federation.getClient("s").reviseFeed("halved", "protect", FeedRevision.EMPTY.withBackup(true));
+        openPanel("halved");
+        openChange();
+        federation.getClient("s").release("halved");
+
+        browser.typeText("[name=gbps]", "2");
+        browser.click("#book");
+        browser.awaitText("#booking-result", "the feed has changed");
+        assertThat(listBookedReservations()).hasSize(1);
+    }
+
+    @Test
+    void showsAReleaseAfterATerminationThatLeftTheFeedWorking() throws Exception {
+        BrokerClient origin = federation.getClient("s");
+        List<String> feedIds = List.of("rebought", "unprotected");
+        feedIds.forEach(feedId ->
+                reserveFeed(feedId, createRequest("arena", "studio", 1000).start(tomorrow)));
+        terminateReservation(origin.extend("rebought-extra", "rebought", Duration.ofMinutes(30)));
+        origin.reviseFeed("rebought", "repair", FeedRevision.EMPTY);
+        terminateReservation(reserveFeed(
+                "unprotected-backup",
+                createRequest("arena", "studio", 1000).start(tomorrow).diverseFrom("unprotected")));
+        feedIds.forEach(origin::releaseFeed);
+
+        browser.openUrl(startConsole(View.CUSTOMER).getSignInUrl());
+        for (String feedId : feedIds) {
+            openPanel(feedId);
+            browser.awaitText("#details", "Status.released");
+        }
     }
 
     @Test
@@ -151,6 +186,15 @@ abstract class StaleViewScenarios extends ConsoleFixture {
                     operator.call("DELETE", "/v1/domain/sites/" + siteId, null);
                 }
             }
+        }
+    }
+
+    @Test
+    void marksAStatementWhileACarrierWithoutSitesIsSilent() throws Exception {
+        try (AutoCloseable _ = pauseNodes(listNodes("c"))) {
+            browser.awaitText("#list-summary", "no answer from c");
+            browser.click("#open-statement");
+            browser.awaitText("#statement-result", "TOTAL .* EUR\\+.*Any feeds from c are missing");
         }
     }
 

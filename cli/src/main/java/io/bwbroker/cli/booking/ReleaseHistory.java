@@ -1,10 +1,7 @@
-package io.bwbroker.cli.booking.schedule;
+package io.bwbroker.cli.booking;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
-import io.bwbroker.cli.booking.Lookups;
-import io.bwbroker.cli.booking.RowFeeds;
-import io.bwbroker.cli.booking.RowLabel;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.Feed;
 import io.bwbroker.client.FeedRevision;
@@ -25,11 +22,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds out from one origin what was released of a feed, and by whom. It fetches each listing at most once. Thread-safe. */
-final class ReleaseHistory {
+public final class ReleaseHistory {
     /** The ID of the revision with which a sync releases a feed. It becomes the feed's {@code changed_by}. */
-    static final String RELEASE_REVISION_ID = RowFeeds.GROUP_ID_PREFIX + "release";
+    public static final String RELEASE_REVISION_ID = RowFeeds.GROUP_ID_PREFIX + "release";
 
-    enum Cause {
+    public enum Cause {
         TERMINATION,
         CUSTOMER
     }
@@ -38,12 +35,12 @@ final class ReleaseHistory {
     private final Supplier<Map<String, List<Reservation>>> releasedByFeedId = Suppliers.memoize(this::fetchReleased);
     private final Supplier<Map<String, Long>> releaseSeqsByRequestId = Suppliers.memoize(this::fetchReleaseSeqs);
 
-    ReleaseHistory(BrokerClient origin) {
+    public ReleaseHistory(BrokerClient origin) {
         this.origin = origin;
     }
 
     /** Returns whether a sync has released the released {@code feed}, because its row was deleted or moved. */
-    boolean isReleasedBySync(Feed feed) {
+    public boolean isReleasedBySync(Feed feed) {
         if (feed.changedBy().equals(RELEASE_REVISION_ID)) {
             return true;
         }
@@ -62,7 +59,7 @@ final class ReleaseHistory {
     }
 
     /** Returns whether a carrier has terminated the last released reservation of {@code feed} that matches {@code filter}. */
-    boolean isTerminated(Feed feed, Predicate<Reservation> filter) {
+    public boolean isTerminated(Feed feed, Predicate<Reservation> filter) {
         List<Reservation> released = streamParts(feed)
                 .filter(part -> !part.isBooked() && part.replacedBy() == null && filter.test(part))
                 .toList();
@@ -85,8 +82,18 @@ final class ReleaseHistory {
                                         .getOrDefault(part.requestId(), hasTermination(part) ? 0 : Long.MAX_VALUE)))));
     }
 
+    /** Returns whether a revision of {@code feed} would buy time again that its customer has released. */
+    public boolean hasCancelledGap(Feed feed) {
+        return Stream.of(false, true)
+                .filter(backup -> !backup || feed.backup())
+                .map(backup -> BookedLeg.of(feed, backup))
+                .filter(leg -> !leg.findGaps().isEmpty())
+                .flatMap(this::streamGapCauses)
+                .anyMatch(Cause.CUSTOMER::equals);
+    }
+
     /** Returns, for each released reservation in a gap of {@code leg}, the cause of the last release of its time. */
-    Stream<Cause> streamGapCauses(BookedLeg leg) {
+    public Stream<Cause> streamGapCauses(BookedLeg leg) {
         return streamParts(leg.feed())
                 .filter(part -> !part.isBooked() && part.replacedBy() == null && leg.isMissing(part))
                 .map(part -> isTerminated(
@@ -98,8 +105,36 @@ final class ReleaseHistory {
                         : Cause.CUSTOMER);
     }
 
+    /** Returns the sum of the customer's {@code replaces} of the primary since the row was applied. An origin counts only revisions. */
+    public Shift sumReplacements(Feed feed) {
+        String rowLabel = feed.mergeLabels().getOrDefault(RowLabel.NAME, "");
+        Map<String, Reservation> partsById = streamParts(feed)
+                .filter(part -> "primary".equals(part.role()))
+                .collect(Collectors.toMap(Reservation::requestId, part -> part, (first, _) -> first));
+        Shift sum = Shift.ZERO;
+        for (Reservation part : partsById.values()) {
+            Reservation old = partsById.get(part.replaces());
+            if (old != null
+                    && !Lookups.isMadeByOrigin(part)
+                    && rowLabel.equals(old.labels().getOrDefault(RowLabel.NAME, rowLabel))
+                    && (old.start().isAfter(part.createdAt()) || part.start().isAfter(part.createdAt()))) {
+                sum = sum.plus(Shift.between(old.start(), old.end(), part.start(), part.end()));
+            }
+        }
+        return sum;
+    }
+
+    /** Returns whether a sync has booked {@code feed} with another start than its row's, so that only an earlier feed shows its extra time. */
+    public boolean hasInheritedStart(Feed feed) {
+        Reservation first =
+                Lookups.streamSuccessors(origin, feed.feedId()).findFirst().orElseThrow();
+        return first.start().isAfter(first.createdAt())
+                && RowLabel.parseLabel(first.labels()).stream()
+                        .anyMatch(label -> !label.start().equals(first.start()));
+    }
+
     /** Returns the extra time that {@code feed} has taken over or was given by extensions, without what its customer has cancelled. */
-    Duration computeBoughtExtraTime(Feed feed) {
+    public Duration computeBoughtExtraTime(Feed feed) {
         List<Reservation> parts =
                 streamParts(feed).filter(part -> "primary".equals(part.role())).toList();
         return parts.stream()
@@ -116,7 +151,7 @@ final class ReleaseHistory {
     }
 
     /** Returns whether a sync made the last change of the end of {@code feed}, apart from extensions. No move has then followed it. */
-    boolean isEndSetBySync(Feed feed) {
+    public boolean isEndSetBySync(Feed feed) {
         return Lookups.listBookedParts(feed, false).reversed().stream()
                 .flatMap(part -> Streams.findLast(Lookups.streamPredecessors(origin, part)
                                 .takeWhile(version -> version.end().equals(part.end())))

@@ -1,0 +1,9 @@
+# cli-61: `extend` bought a released primary or part again
+
+**Found by** a model tester of the clients.
+
+**Cause.** It sends a revision, after which every leg covers the whole interval.
+
+**Fix.** If the customer has released the primary, it extends only the backup. After any other release that has left a gap, it fails before it sends anything. It still repairs what a carrier has terminated.
+
+**Test.** `SyncIT`: `extendsOnlyTheBackupOfAReleasedPrimary` and `buysNoReleasedPartWithAnExtension`, which failed before.
