@@ -12,13 +12,14 @@ A model reviewer that wrote none of them compared each modified or deleted line 
 | `SkewedSnapshotTest` | Entries had 100 s instead of 10 s to commit | 10 s |
 | `RouteSearchTest` | The rule `size(links) < 1` | It runs with both rules |
 | `RequestChecker` | It left the end of a replacement of extra time to `FeedChecker`, which sees only its arrival | `Outcomes` requires that this end never changes |
+| `RecoveryChecker` | It forgot a confirmation across a border if that also had a deposit and the origin had no session, or one of under 50 ms | It requires that confirmation again, apart from its earlier refusals |
 
 ## Still looser
 
 | Check | Difference |
 | --- | --- |
-| `FloodTest.test_open_streams` | On the native image it tolerates an election, which is a known issue. It also passes without one. |
 | `RacingDisruptionUpgradeTest` | One case upgrades the remaining carriers before its last checks, from both releases, although only `afa51d9` is known to need that. `RollingUpgradeTest` ends with mixed releases, but withdraws no outage. |
+| `Http1Test.replacesIdleConnectionAtLimit` | Its idle connection has sent one request, so no test here replaces a TLS connection that has sent none |
 | `.ci/run` | The fault scenarios run two at a time instead of three, and without other tests beside them. Their limits are unchanged. They failed under the earlier load (replica-8, replica-9). |
 
 ## Changed by a fix or a decision
@@ -37,6 +38,8 @@ A model reviewer that wrote none of them compared each modified or deleted line 
 | `CreditTest`: `billing_time` of a delayed commit | A domain replaces a release time that is over 60 s old. The amounts are now checked too. The fix has caused money-29. |
 | `MoneyModel` | After a carrier has lowered its setup fee, a replacement charges and credits the lower one. The move still costs nothing, but the credit is not literally the old fee. |
 | `BookingScenarios` | The console promises the quoted price, not the route, and rejects a change of a feed that has changed meanwhile |
+| `test_booking`: `statement` exits with 2 while a carrier without sites is silent | No origin of a statement is dropped in silence |
+| `CheckedFederation`, `TimeoutChecker` | Each hold has 10 s of its own, so one that begins after the heal may end later than before. Signals may now be late without a bound, and no seed gets 20 s for a hold. |
 | `DisruptionTest`, `DeadCarrierTest` | A write-off needs an absence of 2 s (dead-5) |
 | `StrictRequestTest`, `RocksStoreTest`, `StoreLayoutTest`, `RowCacheTest` | guard-5, replica-6, format version 4, the larger cache |
 
@@ -46,4 +49,10 @@ A model reviewer that wrote none of them compared each modified or deleted line 
 The new exemptions in `promises.py`, `disruption_promises.py`, `change_promises.py` and `DisruptionChecker` need a restore, a write-off or a recorded call about a feed. Of the earlier tests that they check, only
 `WriteOffTest` has one, and it now asserts the absence of charges itself.
 
+## Exemptions in new checks
+
 The checks that `DeadCarrierChecker` has gained ran only for the first 100 seeds. At least 14 of the next 600 failed them: 7 kept a hold for over 10 s, and in 7 a correct refusal took 5.0 to 6.4 s.
+They now run for every seed. The hold of seed 216 is dead-22.
+
+Two exemptions are wider than their reasons. Beside a dead carrier, `RandomWorkload` gives a new request 13 calls without checking its progress. `DeadCarrierChecker` compares the ledgers of no confirmed reservation that has
+ended by then, although only one that ended before the carrier stopped needs that.

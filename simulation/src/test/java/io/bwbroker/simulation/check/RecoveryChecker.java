@@ -28,8 +28,10 @@ import io.bwbroker.simulation.federation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -45,6 +47,9 @@ public final class RecoveryChecker implements Observer {
     private final Federation federation;
     /** The most advanced final answer, a refusal too, by reservation ID. */
     private final Map<String, Reservation> outcomes = new HashMap<>();
+
+    /** The outcomes of an isolated origin that a neighbour's receipt restores, apart from their earlier refusals. */
+    private final Set<Reservation> undepositedOutcomes = new HashSet<>();
 
     /** The first final answer to each revision, by the ID of a reservation with the revision's name. */
     private final Map<String, GroupStatus> revisions = new HashMap<>();
@@ -291,15 +296,31 @@ public final class RecoveryChecker implements Observer {
         if (earlier != null) {
             checkSuccessor(earlier, answer);
         }
-        if (!Outcomes.isPending(answer)
-                && answer.getPhase() != Phase.RELEASING
-                && !(Deposits.isDeposited(answer) && isIsolated(node))) {
-            outcomes.merge(id, answer, (a, b) -> a.getPhaseValue() > b.getPhaseValue() ? a : b);
+        if (Outcomes.isPending(answer) || answer.getPhase() == Phase.RELEASING) {
+            return;
         }
+        if (Deposits.isDeposited(answer) && isIsolated(node)) {
+            Reservation known = outcomes.get(id);
+            if (!Outcomes.isConfirmed(answer)
+                    || answer.getHopsCount() < 2
+                    || (known != null && known.getPhaseValue() >= answer.getPhaseValue())) {
+                return;
+            }
+            undepositedOutcomes.add(answer);
+        } else {
+            undepositedOutcomes.remove(answer);
+        }
+        outcomes.merge(id, answer, (a, b) -> a.getPhaseValue() > b.getPhaseValue() ? a : b);
     }
 
-    private static void checkSuccessor(Reservation earlier, Reservation later) {
-        Outcomes.checkSuccessor(earlier, later);
+    private void checkSuccessor(Reservation earlier, Reservation later) {
+        if (undepositedOutcomes.contains(earlier)) {
+            Outcomes.checkSuccessor(
+                    earlier.toBuilder().clearEarlierRefusals().build(),
+                    later.toBuilder().clearEarlierRefusals().build());
+        } else {
+            Outcomes.checkSuccessor(earlier, later);
+        }
         verify(
                 earlier.getPhase() != Phase.RELEASED
                         || (earlier.getHopsList().equals(later.getHopsList())
