@@ -31,13 +31,16 @@ export function createActions(app, reopenPanel, notice, label) {
   const extensionRow = notice
     ? createRow(createButton("Extend…", () => reopenPanel(), { id: "show-extension" }))
     : createRow(createHtml("label", { class: "muted" }, "Extra minutes ", minutes), extensionControls);
+  const changeButton = createButton("Change", () => runAction(form, output, openChange), { id: "change" });
   const changeRow = createRow(
-    createButton("Change", () => runAction(form, output, openChange), { id: "change" }),
+    changeButton,
     createButton(`Release${suffix}`, () => runAction(form, output, releaseFeeds), { id: "release", class: "danger" }),
   );
   const form = createHtml("form", { class: "feed-actions stack", hidden: "" }, changeRow, extensionRow, price, output);
   /** @type {FeedKey[]} */
   let unfinishedFeeds = [];
+  /** @type {FeedKey[]} Includes ended feeds that have left a later reservation behind. */
+  let releasableFeeds = [];
   /** @type {FeedSummary[]} */
   let extensibleFeeds = [];
   /** @type {PurchaseError["partial"]} An extension that only some origins have confirmed. The next try completes it. */
@@ -112,7 +115,7 @@ export function createActions(app, reopenPanel, notice, label) {
   }
 
   async function releaseFeeds() {
-    const feeds = unfinishedFeeds;
+    const feeds = releasableFeeds;
     const refundMicros = sumMicros((await callApi("refund", { feeds })).map((refund) => refund.credit_micros));
     const subject = feeds.length === 1 ? feeds[0].feed_id : `${feeds.length} feeds`;
     if (
@@ -159,11 +162,14 @@ export function createActions(app, reopenPanel, notice, label) {
         ({ status, end }) => status === "ended" && Date.now() - Date.parse(end) < MAX_END_AGE_MS,
       );
       unfinishedFeeds = unfinished.map(getKey);
+      releasableFeeds = feeds.filter(({ releasable }) => releasable).map(getKey);
       extensibleFeeds = [...unfinished, ...justEnded];
       form.ariaLabel = label ?? feeds.at(0)?.feed_id ?? form.ariaLabel;
-      form.hidden = app.context.read_only || extensibleFeeds.length === 0;
-      changeRow.hidden = unfinished.length === 0;
-      if (!form.hidden && !notice && quotedState !== JSON.stringify(feeds)) {
+      form.hidden = app.context.read_only || extensibleFeeds.length + releasableFeeds.length === 0;
+      changeRow.hidden = releasableFeeds.length === 0;
+      changeButton.hidden = unfinished.length === 0;
+      extensionRow.hidden = price.hidden = extensibleFeeds.length === 0;
+      if (!form.hidden && !price.hidden && !notice && quotedState !== JSON.stringify(feeds)) {
         quotedState = JSON.stringify(feeds);
         showPrice();
       }

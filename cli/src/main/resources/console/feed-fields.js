@@ -172,8 +172,10 @@ export class FeedFields {
     const startMs = this.#readStartMs();
     const durationS = parseDurationS(getInput("minutes").value);
     // A feed that joins a running match starts now, and ends with the match.
-    const elapsedS =
-      this.#bookedFeeds.length > 0 && startMs ? Math.max(0, Math.floor((Date.now() - startMs) / 1000)) : 0;
+    const interval =
+      startMs !== undefined && this.#bookedFeeds.length > 0 && startMs < Date.now()
+        ? { end: new Date(startMs + durationS * 1000) }
+        : { start: startMs === undefined ? undefined : new Date(startMs), duration_s: durationS };
     const matchName = getInput("match-name").value.trim();
     return {
       feed_id: row.id.value.trim() || row.id.placeholder,
@@ -181,8 +183,7 @@ export class FeedFields {
       destination: row.destination.value.trim(),
       mbps: parseMbps(row.gbps.value),
       backup: row.backup.checked,
-      start: elapsedS > 0 || startMs === undefined ? undefined : new Date(startMs),
-      duration_s: Math.max(0, durationS - elapsedS),
+      ...interval,
       labels: { ...this.#readLabels(), ...(matchName && { match: matchName }) },
       max_price_micros: parseMicros(getInput("max-price").value),
       reroute_percent: parsePercent(getInput("reroute-percent").value),

@@ -139,6 +139,7 @@ interface FeedSummary extends FeedKey, Service {
   changed_by?: string;
   booked_count?: number;
   status: string;
+  releasable: boolean;
   net_micros?: Micros;
   labels: Record<string, string>;
   links: string[];

@@ -1,6 +1,7 @@
 package io.bwbroker.cli.console;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.bwbroker.cli.booking.Lookups;
 import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.client.Feed;
 import io.bwbroker.client.Reservation;
@@ -22,6 +23,7 @@ record FeedSummary(
         @Nullable String changedBy,
         @Nullable Long bookedCount,
         String status,
+        boolean releasable,
         String source,
         String destination,
         long mbps,
@@ -42,6 +44,7 @@ record FeedSummary(
                 null,
                 null,
                 WRITTEN_OFF,
+                false,
                 source,
                 destination,
                 mbps,
@@ -62,6 +65,7 @@ record FeedSummary(
                 feed.changedBy(),
                 feed.bookedCount(),
                 (feed.health().equals("ok") ? state : feed.health()).intern(),
+                Lookups.isReleasable(feed),
                 feed.source().intern(),
                 feed.destination().intern(),
                 feed.mbps(),
@@ -87,6 +91,7 @@ record FeedSummary(
                 null,
                 null,
                 request.writtenOff() ? WRITTEN_OFF : request.outcome().name().toLowerCase(Locale.ROOT),
+                false,
                 request.source(),
                 request.destination(),
                 request.mbps(),

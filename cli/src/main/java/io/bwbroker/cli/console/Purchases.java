@@ -171,7 +171,8 @@ record Purchases(Viewer viewer, FeedIndex index) {
         ReservationRequest.Builder request = ReservationRequest.between(
                         row.getText("source"), row.getText("destination"), row.getCount("mbps"))
                 .start(start)
-                .duration(Duration.ofSeconds(row.getCount("duration_s")))
+                .duration(row.hasField("end") ? null : Duration.ofSeconds(row.getCount("duration_s")))
+                .end(row.hasField("end") ? row.getTime("end") : null)
                 .labels(row.getTextsByName("labels"))
                 .maxPriceMicros(row.hasField("max_price_micros") ? row.getValue("max_price_micros", Long.class) : null)
                 .reroutePercent(row.hasField("reroute_percent") ? row.getCount("reroute_percent") : null);

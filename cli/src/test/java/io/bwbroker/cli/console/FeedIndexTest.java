@@ -52,6 +52,7 @@ class FeedIndexTest {
                 null,
                 null,
                 status,
+                true,
                 source,
                 "studio",
                 6000,

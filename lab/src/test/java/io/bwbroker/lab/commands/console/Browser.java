@@ -203,6 +203,13 @@ final class Browser implements AutoCloseable {
                 """);
     }
 
+    /** Applies until the page is loaded again. */
+    void advanceClock(Duration offset) {
+        driver.executeScript(
+                "const readTime = Date.now, offsetMs = arguments[0]; Date.now = () => readTime() + offsetMs;",
+                offset.toMillis());
+    }
+
     void reloadPage() {
         driver.navigate().refresh();
     }

@@ -60,6 +60,50 @@ abstract class MatchScenarios extends ConsoleFixture {
     }
 
     @Test
+    void releasesTheBackupThatAnEndedFeedHasLeftBehind() throws Exception {
+        Instant start = Instant.now().minus(10, MINUTES);
+        Map<String, String> labels = Map.of("match", "over");
+        reserveFeed(
+                "short",
+                ReservationRequest.between("arena", "studio", 2000)
+                        .start(start)
+                        .end(Instant.now().plusSeconds(8))
+                        .labels(labels));
+        reserveFeed(
+                "long", createRequest("arena", "studio", 2000).labels(labels).diverseFrom("short"));
+
+        openPanel("match:over");
+        browser.awaitText("#label-rows", "^short.ended");
+        browser.click("#release");
+        browser.acceptDialog();
+        browser.awaitText("#notice", "Released short");
+
+        assertThat(listBookedReservations()).isEmpty();
+    }
+
+    @Test
+    void endsAnAddedFeedWithItsRunningMatchAlthoughTheQuoteIsOld() throws Exception {
+        Reservation running = reserveFeed(
+                "running",
+                createRequest("arena", "studio", 2000)
+                        .start(Instant.now().truncatedTo(MINUTES).minus(10, MINUTES))
+                        .labels(Map.of("match", "live")));
+        openPanel("match:live");
+        openChange();
+        browser.click("#add-feed");
+        browser.typeText(".feed-row:nth-child(2) [name=feed_id]", "added");
+        browser.click("#quote");
+        browser.awaitText("#booking-result", "added");
+
+        Thread.sleep(2_000);
+        browser.advanceClock(Duration.ofSeconds(31));
+        browser.click("#book");
+        browser.awaitText("#notice", "Confirmed");
+
+        assertThat(getFeed("s", "added").end()).isEqualTo(running.end());
+    }
+
+    @Test
     void changesOnlyTheTimesWhenItMovesAMatch() throws Exception {
         Instant start = Instant.now().truncatedTo(MINUTES).minus(13, MINUTES);
         Map<String, String> labels = Map.of("match", "moved", "note", "a, b:c");
