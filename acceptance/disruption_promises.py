@@ -151,7 +151,9 @@ def check_events(record: Record, feeds: Feeds) -> Iterator[str]:
                 types = [event["type"] for event in actual[reservation_id] if event["type"] not in FEED_TYPES]
                 is_own = reservation_id.startswith(f"{domain_id}/{customer}/")
                 is_impaired = is_own and any(item["type"] == "outage" for item in reservation.get("disruptions", []))
-                if is_own and may_have_lost_outage(record, reservation):
+                if reservation.get("written_off"):
+                    is_impaired = False
+                elif is_own and may_have_lost_outage(record, reservation):
                     is_impaired = "impaired" in types
                 expected = list_expected_types(reservation) if is_own else []
                 if [name for name in types if name != "impaired"] != expected or is_impaired != ("impaired" in types):

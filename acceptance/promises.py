@@ -402,17 +402,16 @@ def check_holds(record: Record) -> Iterator[str]:
 def check_disruption_causes(record: Record) -> Iterator[str]:
     """A disruption raises the credits, so each must follow from an operator's call."""
     for reservation_id, reservation in record.reservations.items():
+        # The document of a request with 410 has no path.
+        is_written_off = record.write_offs and reservation.get("written_off")
         for item in reservation.get("disruptions", []):
             if item["type"] == "termination":
-                # The document of a request with 410 has no path.
-                is_written_off = record.write_offs and reservation.get("written_off")
                 has_cause = bool(
                     reservation_id in record.termination_sent_s or is_written_off or find_write_off(record, reservation)
                 )
             else:
-                has_cause = any(
-                    outage.link_id == item["link"] and outage.affects(reservation) for outage in record.outages
-                )
+                routed = reservation | {"path": [item["link"]]} if is_written_off else reservation
+                has_cause = any(outage.link_id == item["link"] and outage.affects(routed) for outage in record.outages)
             if not has_cause:
                 yield f"{reservation_id} has disruption={item} that no operator has declared"
 
