@@ -12,6 +12,9 @@ third route would still refuse a backup if that route is full or unreachable.
 its price, the gap is split at those times. The quote of a revision decides in the same way. The twin, a terminated part that is bought again beside a leg on two routes,
 has the same fix. feed-37: `FeedPlanner` compares each backup with the links and transit carriers of the new path.
 
-**Cost.** Such a revision takes one more round of quotes, or 4 s more if the third route is unreachable.
+**A regression of that fix.** A model tester found that such a call could get 503 on every try. The trial quoted every member in turn, each for up to 4 s, and its result ended with
+the call. It now quotes only the members that a split would change, and the gaps are split if that takes over 700 ms.
+
+**Cost.** Such a revision takes one more round of quotes. On a path that is slower than 700 ms, it pays the setup fees of a split that it may not need.
 
 **Test.** `BackupDiversityTest`.

@@ -8,14 +8,21 @@ import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
  * Decides for the revisions of one call whether a leg's new time is split where another leg changes its route. One reservation saves
  * setup fees but must avoid all those routes, so it is quoted first.
  */
 final class GapSplits {
+    /** Leaves the call the time for a quote that runs until its own deadline. Without a result, the gaps are split. */
+    private static final long QUOTE_TIMEOUT_MS = 700;
+
     private final Coordinator coordinator;
     private final Map<String, Boolean> splitsByFeedId = new HashMap<>();
     private final Map<String, FeedPlanner.Plan> unquotedByFeedId = new LinkedHashMap<>();
@@ -30,10 +37,12 @@ final class GapSplits {
         RequestResolver resolver = coordinator.getResolver();
         FeedPlanner.Plan plan =
                 resolver.resolveRevision(feed, revision, intent, splitsByFeedId.getOrDefault(feedId, false));
-        if (!splitsByFeedId.containsKey(feedId) && resolver.canSplitGaps(feed, revision, intent)) {
-            unquotedByFeedId.put(feedId, plan);
-        } else {
+        List<Reservation> splittable =
+                splitsByFeedId.containsKey(feedId) ? List.of() : resolver.listSplittableMembers(feed, revision, plan);
+        if (splittable.isEmpty()) {
             unquotedByFeedId.remove(feedId);
+        } else {
+            unquotedByFeedId.put(feedId, new FeedPlanner.Plan(intent, splittable, plan.releases()));
         }
         return plan;
     }
@@ -41,20 +50,39 @@ final class GapSplits {
     /** Returns true if a plan needs a quote, and runs {@code retry} after that. */
     boolean awaitQuotes(PendingCall<?> call, Runnable retry) {
         Map<String, FeedPlanner.Plan> plansByFeedId = new LinkedHashMap<>(unquotedByFeedId);
-        for (Map.Entry<String, FeedPlanner.Plan> entry : plansByFeedId.entrySet()) {
-            PlanQuote quote = new PlanQuote(coordinator, entry.getValue(), call, quoted -> {
-                splitsByFeedId.put(entry.getKey(), quoted.stream().anyMatch(GapSplits::lacksRoute));
-                unquotedByFeedId.remove(entry.getKey());
-                if (unquotedByFeedId.isEmpty()) {
+        if (plansByFeedId.isEmpty()) {
+            return false;
+        }
+        Set<String> pendingIds = new HashSet<>(plansByFeedId.keySet());
+        BiConsumer<String, Boolean> recordResult = (feedId, splits) -> {
+            if (pendingIds.remove(feedId)) {
+                splitsByFeedId.put(feedId, splits);
+                unquotedByFeedId.remove(feedId);
+                if (pendingIds.isEmpty()) {
+                    // This also ends the quotes that have timed out.
                     call.releasePermit();
                     retry.run();
                 }
-            });
+            }
+        };
+        for (Map.Entry<String, FeedPlanner.Plan> entry : plansByFeedId.entrySet()) {
+            PlanQuote quote = new PlanQuote(
+                    coordinator,
+                    entry.getValue(),
+                    call,
+                    quoted ->
+                            recordResult.accept(entry.getKey(), quoted.stream().anyMatch(GapSplits::lacksRoute)));
             if (!quote.start(retry)) {
-                break;
+                return true;
             }
         }
-        return !plansByFeedId.isEmpty();
+        coordinator
+                .getScheduler()
+                .schedule(
+                        QUOTE_TIMEOUT_MS,
+                        () -> call.runHandler(
+                                () -> plansByFeedId.keySet().forEach(feedId -> recordResult.accept(feedId, true))));
+        return true;
     }
 
     /** A split must not evade the price limit of a reservation. */

@@ -40,6 +40,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -209,14 +210,23 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         return new FeedPlanner.Plan(intent, members, plan.releases());
     }
 
-    /** Returns whether {@code splitsGaps} changes the result of {@link #resolveRevision}. */
-    boolean canSplitGaps(FeedState feed, FeedRevision revision, FeedIntent intent) {
-        long nowS = environment.getDomainTimeMs() / 1000;
-        FeedPlanner planner = createPlanner(feed, revision, nowS, false);
-        return intent.getBackupsCount() > 0
-                && !planner.listRouteChangesS(_ -> true).isEmpty()
-                && !planner.planRevision(revision, intent)
-                        .equals(createPlanner(feed, revision, nowS, true).planRevision(revision, intent));
+    /** Returns the members of the unsplit {@code plan} that {@code splitsGaps} would change. A fixed path leaves the primary one route. */
+    List<Reservation> listSplittableMembers(FeedState feed, FeedRevision revision, FeedPlanner.Plan plan) {
+        if (plan.members().isEmpty() || plan.intent().getBackupsCount() == 0 || revision.hasPath()) {
+            return List.of();
+        }
+        FeedPlanner planner =
+                createPlanner(feed, revision, plan.members().getFirst().getArrivalMs() / 1000, true);
+        if (planner.listRouteChangesS(_ -> true).isEmpty()) {
+            return List.of();
+        }
+        Function<Reservation, List<Object>> getPart =
+                member -> List.of(member.getLegId(), member.getStartS(), member.getEndS());
+        Set<List<Object>> splitParts = new HashSet<>(
+                Lists.transform(planner.planRevision(revision, plan.intent()).members(), getPart::apply));
+        return plan.members().stream()
+                .filter(member -> !splitParts.contains(getPart.apply(member)))
+                .toList();
     }
 
     private FeedPlanner createPlanner(FeedState feed, FeedRevision revision, long nowS, boolean splitsGaps) {

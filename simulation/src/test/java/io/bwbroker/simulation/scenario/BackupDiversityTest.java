@@ -14,6 +14,7 @@ import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.List;
@@ -65,6 +66,28 @@ class BackupDiversityTest {
         feeds.revise(FeedRevision.newBuilder());
 
         assertThat(feeds.getHealth()).isEqualTo(Feed.Health.OK);
+    }
+
+    @Test
+    void quoteOfABackupThatCanBeSplitEndsWhileTheDestinationIsSilent() {
+        FeedScenario feeds = reserveOnTwoRoutes(3);
+        feeds.scenario.dropTypes(Signal.Type.QUOTE);
+
+        FeedStatus quote = feeds.<FeedStatus>call(
+                        "d0", (broker, callback) -> broker.quoteRevision(CUSTOMER, "feed", ADD_BACKUP, callback))
+                .getValue();
+
+        assertThat(quote.getReservationsList().getLast().hasRefusal()).isTrue();
+    }
+
+    @Test
+    void revisionQuotesOnlyTheMembersThatItCanSplit() {
+        FeedScenario feeds = reserveOnTwoRoutes(3);
+
+        feeds.revise(ADD_BACKUP.toBuilder().setMbps(2_000));
+
+        assertThat(feeds.scenario.listSent("d0", "a", Signal.Type.QUOTE)).isEmpty();
+        assertThat(feeds.listLive(true)).hasSize(1);
     }
 
     @Test
