@@ -123,6 +123,64 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
                     (Scheduler.EPOCH_MS + federation.getScheduler().getTimeMs()) / 1000);
         }
         checkRefusalsAreNotRepeated();
+        checkNothingIsStored();
+    }
+
+    /**
+     * Requires that the next passes store no reroute, decision or event. Time alone can bring a reroute within its price limit, which ends
+     * the reservation that was refused. The observation then starts again.
+     */
+    private void checkNothingIsStored() {
+        if (model.listSurvivors().stream()
+                .flatMap(domain -> domain.getReservations().values().stream())
+                .noneMatch(row -> row.getDisruptionsCount() > 0)) {
+            return;
+        }
+        List<List<Object>> expected;
+        long waitingCount;
+        do {
+            expected = describeOrigins();
+            waitingCount = countRefusedForPrice();
+            federation.getScheduler().runForMs(REROUTE_OBSERVATION_MS);
+            federation.getScheduler().runUntil(() -> findUnfinished(Set.of()) == null, REROUTE_TIMEOUT_MS);
+        } while (countRefusedForPrice() < waitingCount);
+        List<List<Object>> actual = describeOrigins();
+        verify(
+                actual.equals(expected),
+                "nothing has changed, but the origins have gone from %s to %s",
+                expected,
+                actual);
+    }
+
+    /** Returns how many stored refusals for {@code price} are of the reroute of a reservation that is still booked. */
+    private long countRefusedForPrice() {
+        return listRefusedReroutes().stream()
+                .filter(row -> row.getRefusal().getReason() == Refusal.Reason.PRICE)
+                .filter(row -> {
+                    String originId = row.getHops(0).getDomain();
+                    return model.getDomain(originId)
+                                    .findReservation(CheckedClient.getReservationId(
+                                            originId, row.getRequest().getReplaces()))
+                                    .getPhase()
+                            == Reservation.Phase.CONFIRMED;
+                })
+                .count();
+    }
+
+    private List<List<Object>> describeOrigins() {
+        return model.listSurvivors().stream()
+                .map(domain -> List.<Object>of(
+                        domain.getId(),
+                        domain.getReservations().size(),
+                        domain.listEvents().size(),
+                        federation
+                                .getDomain(domain.getId())
+                                .getLeader()
+                                .getBroker()
+                                .getLocalView()
+                                .getCounts()
+                                .getDecisionCount()))
+                .toList();
     }
 
     /** Requires that the next passes store no further refusal of a reroute that already has a lasting one. */

@@ -88,6 +88,7 @@ public final class FederationModel implements Observer {
         List<Hold> earlierHolds = domain.listHolds();
         domain.feeds.setMaxClockErrorMs(source.getMaxClockErrorMs());
         domain.setEntryTimeMs(source.getSimulationTimeMs());
+        domain.feeds.recordLeaderTerm(source.getMaxLeaderTerm());
         writes.forEach(write -> domain.apply(write, source.getMaxMajorityTimeMs() / 1000));
         domain.checkGroups();
         domain.checkOutageIds();

@@ -12,6 +12,7 @@ import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedLeg;
 import io.bwbroker.proto.Reservation;
+import io.bwbroker.simulation.federation.Envelope;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,6 +37,7 @@ final class FeedChecker {
     private final Set<String> obsoleteRequestIds = new HashSet<>();
 
     private long maxClockErrorMs;
+    private int maxLeaderTerm;
 
     FeedChecker(DomainModel origin) {
         this.origin = origin;
@@ -43,6 +45,10 @@ final class FeedChecker {
 
     void setMaxClockErrorMs(long errorMs) {
         maxClockErrorMs = errorMs;
+    }
+
+    void recordLeaderTerm(int term) {
+        maxLeaderTerm = Math.max(maxLeaderTerm, term);
     }
 
     void putFeed(Feed feed) {
@@ -114,7 +120,7 @@ final class FeedChecker {
         }
     }
 
-    /** An undecided change stalls only as a single request with a hold. Each of the two times may come from a wrong clock. */
+    /** An undecided change stalls only as a single request with a hold of an earlier leader. Each of the two times may come from a wrong clock. */
     private boolean isStalledChange(Reservation change, long timeMs) {
         String reservationId = CheckedClient.getReservationId(origin.getId(), change.getRequestId());
         return (change.getPhase() == Reservation.Phase.COMMITTING
@@ -122,8 +128,11 @@ final class FeedChecker {
                                 && !change.getRequest().getReroute()
                                 && origin.listHolds().stream()
                                         .anyMatch(hold -> hold.getAllocation()
-                                                .getReservationId()
-                                                .equals(reservationId))))
+                                                        .getReservationId()
+                                                        .equals(reservationId)
+                                                && Envelope.parseAttempt(hold.getAttempt())
+                                                                .getTerm()
+                                                        < maxLeaderTerm)))
                 && timeMs - change.getArrivalMs() + 2 * maxClockErrorMs >= 2 * Limits.DEADLINE_MS;
     }
 

@@ -5,13 +5,14 @@ import com.google.common.collect.SetMultimap;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.federation.Envelope;
+import io.bwbroker.simulation.federation.FaultLog;
 import io.bwbroker.simulation.federation.SimulatedNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Records when a path was unreachable: one of its borders had no session, or its origin was paused or had to repeat an unanswered signal. */
+/** Records when a path was unreachable: one of its borders had no session, or its origin was paused or had to repeat an unanswered signal. That counts only together with an injected fault on the path. */
 final class ReachabilityModel {
     private static final long SILENCE_MS = 1_000;
 
@@ -26,6 +27,8 @@ final class ReachabilityModel {
     /** When the first {@code COMMIT} was sent, by reservation ID. */
     private final Map<String, Long> commitTimesMs = new HashMap<>();
 
+    private FaultLog faults;
+
     /** {@code sender} belongs to the origin of {@code attempt}. */
     void recordSignal(SimulatedNode sender, Attempt attempt, Signal signal) {
         if (signal.getType() == Signal.Type.COMMIT) {
@@ -37,6 +40,7 @@ final class ReachabilityModel {
     }
 
     void recordLeader(SimulatedNode leader) {
+        faults = leader.getDomain().getFederation().getFaults();
         if (leader.getResumeTimeMs() > 0) {
             resumeTimesMs.merge(leader.getDomain().getId(), leader.getResumeTimeMs(), Math::max);
         }
@@ -50,6 +54,9 @@ final class ReachabilityModel {
      * An origin with a long resend interval finds the path silent before it repeats anything.
      */
     boolean wasUnreachable(List<String> path, String replacementId, long sinceMs, long nowMs) {
+        if (!faults.hasAffected(path, sinceMs)) {
+            return false;
+        }
         long commitMs = commitTimesMs.getOrDefault(replacementId, sinceMs);
         long minDisconnectedMs = Math.max(sinceMs, commitMs);
         return (sinceMs <= commitMs + SILENCE_MS && commitMs + SILENCE_MS <= nowMs)

@@ -53,7 +53,7 @@ public final class AbstractGroup implements ReplicationGroup {
 
     /** While {@code blocked}, the leader appends entries but none commits. */
     public void setCommitsBlocked(boolean blocked) {
-        commitsBlocked = blocked;
+        markCommitsBlocked(blocked);
         commitReplicatedEntries();
     }
 
@@ -69,7 +69,10 @@ public final class AbstractGroup implements ReplicationGroup {
         uncommittedEntries.clear();
         replicatedCount = 0;
         nextProposalUs = Long.MAX_VALUE;
-        commitsBlocked = false;
+        markCommitsBlocked(false);
+        if (term > 0) {
+            federation.getFaults().recordFault(domain.getId());
+        }
         List<SimulatedNode> candidates = new ArrayList<>(listReachableNodes());
         if (candidates.size() > 1) {
             candidates.remove(leader);
@@ -154,6 +157,13 @@ public final class AbstractGroup implements ReplicationGroup {
         }
         commitReplicatedEntries();
         scheduleCatchUp();
+    }
+
+    private void markCommitsBlocked(boolean blocked) {
+        if (commitsBlocked != blocked) {
+            federation.getFaults().recordChange(blocked, domain.getId());
+        }
+        commitsBlocked = blocked;
     }
 
     private void finishElection() {

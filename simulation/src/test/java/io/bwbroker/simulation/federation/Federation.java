@@ -20,6 +20,7 @@ public final class Federation {
     private final boolean scripted;
     private final Scheduler scheduler;
     private final SignalNetwork network;
+    private final FaultLog faults;
     private final Map<String, SimulatedDomain> domains = new LinkedHashMap<>();
     private Conditions conditions;
     private Observer observer = Observer.NONE;
@@ -35,6 +36,7 @@ public final class Federation {
         this.brokerOptions = brokerOptions;
         this.scripted = scripted;
         this.scheduler = new Scheduler(seed);
+        this.faults = new FaultLog(scheduler);
         this.network = new SignalNetwork(this);
     }
 
@@ -125,6 +127,10 @@ public final class Federation {
 
     public Scheduler getScheduler() {
         return scheduler;
+    }
+
+    public FaultLog getFaults() {
+        return faults;
     }
 
     public SignalNetwork getNetwork() {

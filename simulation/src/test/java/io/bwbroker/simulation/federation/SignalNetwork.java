@@ -56,11 +56,13 @@ public final class SignalNetwork {
     public void setCut(String from, String to, boolean cut) {
         if (cut ? cuts.add(new Direction(from, to)) : cuts.remove(new Direction(from, to))) {
             federation.trace("%s -> %s cut=%s", from, to, cut);
+            federation.getFaults().recordChange(cut, from, to);
             scheduleSessionUpdate();
         }
     }
 
     void heal() {
+        cuts.forEach(cut -> federation.getFaults().recordChange(false, cut.from, cut.to));
         cuts.clear();
         scheduleSessionUpdate();
     }
@@ -75,7 +77,11 @@ public final class SignalNetwork {
         scheduler.addToTrace(signal.getAttempt().hashCode() + signal.getTypeValue());
         federation.runCheck(() -> federation.getObserver().onSignalSent(sender, envelope));
         Conditions conditions = federation.getConditions();
-        if (interceptor.test(envelope) || !sender.sessions.containsKey(to) || isCut(envelope.from(), to)) {
+        if (interceptor.test(envelope)) {
+            federation.getFaults().recordFault(envelope.from(), to);
+            return;
+        }
+        if (!sender.sessions.containsKey(to) || isCut(envelope.from(), to)) {
             return;
         }
         do {
@@ -83,7 +89,11 @@ public final class SignalNetwork {
             long delayUs = late
                     ? scheduler.drawDurationUs(10_000, 10_000_000)
                     : conditions.addJitter(conditions.hopDelayUs(), scheduler);
-            if (!scheduler.drawBoolean(conditions.lossProbability())) {
+            boolean lost = scheduler.drawBoolean(conditions.lossProbability());
+            if (late || lost) {
+                federation.getFaults().recordFault(envelope.from(), to);
+            }
+            if (!lost) {
                 scheduler.schedule(delayUs, () -> deliverInTurn(envelope));
             }
         } while (scheduler.drawBoolean(conditions.duplicationProbability()));
@@ -117,6 +127,7 @@ public final class SignalNetwork {
             deliver(envelope);
             return;
         }
+        federation.getFaults().recordFault(envelope.to());
         long nowUs = scheduler.getTimeUs();
         long endUs = Math.max(nowUs, busyUntilUsByDomain.getOrDefault(envelope.to(), nowUs)) + processingTimeUs;
         busyUntilUsByDomain.put(envelope.to(), endUs);

@@ -56,6 +56,10 @@ public final class SimulatedDomain {
     public void crash(int nodeIndex) {
         if (nodes[nodeIndex] != null) {
             federation.trace("%s crashes", nodes[nodeIndex]);
+            if (nodes[nodeIndex].isPaused()) {
+                federation.getFaults().recordChange(false, id);
+            }
+            federation.getFaults().recordChange(true, id);
             group.crash(nodeIndex);
         }
     }
@@ -63,6 +67,7 @@ public final class SimulatedDomain {
     public void restart(int nodeIndex, Disk disk) {
         if (nodes[nodeIndex] == null) {
             federation.trace("%s-n%d restarts with disk=%s", id, nodeIndex, disk);
+            federation.getFaults().recordChange(false, id);
             group.restart(nodeIndex, disk);
         }
     }
@@ -70,6 +75,7 @@ public final class SimulatedDomain {
     public void setPaused(int nodeIndex, boolean paused) {
         if (nodes[nodeIndex] != null && nodes[nodeIndex].isPaused() != paused) {
             federation.trace("%s paused=%s", nodes[nodeIndex], paused);
+            federation.getFaults().recordChange(paused, id);
             nodes[nodeIndex].setPaused(paused);
             group.onReachabilityChanged(nodeIndex);
             federation.getNetwork().scheduleSessionUpdate();
@@ -80,6 +86,7 @@ public final class SimulatedDomain {
     public void setIsolated(int nodeIndex, boolean newIsolated) {
         if (isolated[nodeIndex] != newIsolated) {
             federation.trace("%s-n%d isolated=%s", id, nodeIndex, newIsolated);
+            federation.getFaults().recordChange(newIsolated, id);
             isolated[nodeIndex] = newIsolated;
             group.onReachabilityChanged(nodeIndex);
         }
@@ -138,6 +145,14 @@ public final class SimulatedDomain {
                 .toList();
     }
 
+    /** Returns the highest term in which a node believes that it leads, or 0. */
+    public int getMaxLeaderTerm() {
+        return listLeaders().stream()
+                .mapToInt(SimulatedNode::getLeaderTerm)
+                .max()
+                .orElse(0);
+    }
+
     public SimulatedNode getLeader() {
         verify(!listLeaders().isEmpty(), "%s has no leader", id);
         return listLeaders().getLast();
@@ -168,7 +183,7 @@ public final class SimulatedDomain {
         return committedLog;
     }
 
-    Federation getFederation() {
+    public Federation getFederation() {
         return federation;
     }
 }
