@@ -21,6 +21,9 @@ fix: a shortening that releases the reservation with the entry and buys nothing,
 A move by `adc90eb` is replayed from its stored revision, at the first `DELETE` or refund of the extension (`LegacyMove`). That needs the leg as the move has
 left it. If the feed has changed since, or the leg had gaps, the call gets 400 and releases nothing, because a guess could cut the match.
 
+**A regression of that replay.** A model tester found that it cut booked time if a part at either end of the leg had been terminated, because it took the booked parts for the old
+interval. It now applies only to a revision that keeps the duration, and whose old parts have exactly that duration. Other cases get 400, also some shortenings for which 200 would be right.
+
 **Limit.** The deposit is the only copy of an adopted entry. Without it, a recovery repeats the takeover from the release's receipt, on the reservations that have returned so far.
 
 **Test.** In `NamedPartTest`: `extraTimeOutlastsTheTerminationOfTheReservationThatListedIt`, `extraTimeOutlastsAShorteningThatReleasesTheReservationThatListedIt`

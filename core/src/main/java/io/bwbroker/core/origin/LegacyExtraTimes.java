@@ -68,7 +68,10 @@ record LegacyExtraTimes(Feeds feeds, LeaderLog log) {
                 feed.feed().getChangedBy().equals(Revisions.getRevisionId(change.getRevision(), group.getGroupId()))
                         && feed.getIntent().equals(change.getIntent())
                         && booked.stream().noneMatch(Reservation::hasExtraTimes);
-        List<Reservation> adopters = isLastChange ? move.listAdopters(booked, firstById) : null;
+        // Otherwise a part that was terminated at either end of the leg cannot be told from a change of the duration.
+        boolean keepsDuration =
+                !change.getRevision().hasEndS() && !change.getRevision().hasDurationS();
+        List<Reservation> adopters = isLastChange && keepsDuration ? move.listAdopters(booked, firstById) : null;
         if (adopters == null) {
             throw new InvalidInputException(
                     "request_id",

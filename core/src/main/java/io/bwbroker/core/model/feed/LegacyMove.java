@@ -34,7 +34,7 @@ public record LegacyMove(FeedIntent intent, List<Reservation> members, List<Rese
 
     /**
      * Returns the reservations of {@code booked} that carry released extra time, with its entries. Returns null if the leg had gaps or
-     * overlaps, so that its old interval is unknown.
+     * overlaps, also at its ends, so that its old interval is unknown. The revision must have kept the feed's duration.
      *
      * @param booked the leg, which no later change may have altered
      * @param firstById the first version of each released extension, by the request ID of its last version
@@ -52,9 +52,10 @@ public record LegacyMove(FeedIntent intent, List<Reservation> members, List<Rese
                 return null;
             }
         }
-        long shiftS = ExtraTimes.computeShiftS(
-                intent.getStartS() - oldParts.getFirst().getStartS(),
-                intent.getEndS() - oldParts.getLast().getEndS());
+        long shiftS = intent.getStartS() - oldParts.getFirst().getStartS();
+        if (shiftS != intent.getEndS() - oldParts.getLast().getEndS()) {
+            return null;
+        }
         Map<String, Reservation> adoptersById = new LinkedHashMap<>();
         for (Reservation old : oldParts.reversed()) {
             Reservation first = firstById.get(old.getRequestId());

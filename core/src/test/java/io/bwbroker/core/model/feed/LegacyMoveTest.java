@@ -41,6 +41,14 @@ class LegacyMoveTest {
     }
 
     @Test
+    void legThatLacksItsFirstPartHasNoKnownInterval() {
+        LegacyMove move =
+                createMove(50_000, 53_000, MATCH.toBuilder().setStartS(11_000).build());
+
+        assertThat(move.listAdopters(move.members(), Map.of("extra", EXTRA))).isNull();
+    }
+
+    @Test
     void legWithAGapHasNoKnownInterval() {
         LegacyMove move =
                 createMove(50_000, 53_000, MATCH.toBuilder().setEndS(11_000).build());
