@@ -1,4 +1,4 @@
-# dead-22: a restarted last domain kept an origin's hold (open)
+# dead-22: a restarted last domain kept an origin's hold
 
 **Found by** the simulation, once every run with a dead carrier checked the age of each hold (seed 216).
 
@@ -6,6 +6,6 @@
 
 **Cause.** While it waits for a neighbour, a domain traces an unknown attempt downstream before it answers `RECOVER`. The last domain sent that trace to nobody.
 
-**Proposed fix.** It concludes at once what it would answer to another domain's trace: that no later domain has committed.
+**Fix.** It concludes at once what it would answer to another domain's trace: that no later domain has committed.
 
-**Test.** `WriteOffTest.expectedFailureRestartedLastDomainKeepsAHoldForItsOtherNeighbour`.
+**Test.** `WriteOffTest.restartedLastDomainKeepsNoHoldForItsOtherNeighbour`.

@@ -48,8 +48,12 @@ final class CommitTracer {
         this.uncommittedListener = uncommittedListener;
     }
 
-    /** This domain is not the last of the path. */
+    /** The last domain of the path has nobody to ask. */
     void startTrace(LocalAttempt local) {
+        if (local.isLast()) {
+            uncommittedListener.accept(local, ByteString.EMPTY);
+            return;
+        }
         Trace.Builder trace = Trace.newBuilder().setAttempt(local.key()).setInitiatorIndex(local.index());
         channel.sendMessage(
                 local.getDownstreamDomain(), BorderMessage.newBuilder().setTrace(trace));

@@ -88,8 +88,7 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId) {
                             .forEach(hold -> domain.restartHoldTime(
                                     hold, checked.federation().getScheduler().getTimeMs())));
             listLiveDomains().stream()
-                    .filter(domain -> isUnverified(domain.getId())
-                            || domain.listHolds().stream().anyMatch(this::awaitsResume))
+                    .filter(domain -> isUnverified(domain.getId()))
                     .forEach(domain -> domain.getReservations()
                             .values()
                             .forEach(request -> domain.recordProgress(
@@ -121,9 +120,7 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId) {
                 startMs,
                 hold -> (exemptsCrossing && crossesDeadDomain(hold.getAttempt()))
                         || (precedesResume && awaitsResume(hold)),
-                (origin, request) -> (precedesResume
-                                && (isUnverified(origin.getId())
-                                        || origin.listHolds().stream().anyMatch(this::awaitsResume)))
+                (origin, request) -> (precedesResume && isUnverified(origin.getId()))
                         || (exemptsCrossing
                                 && dependsOnDeadDomain(
                                         origin,
@@ -133,11 +130,6 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId) {
 
     /** A restarted origin keeps the holds of a group, of which the dead neighbour may have committed another member. */
     private boolean awaitsResume(Hold hold) {
-        // dead-22.
-        if (isUnverified(
-                Envelope.parseAttempt(hold.getAttempt()).getDomainsList().getLast())) {
-            return true;
-        }
         String originId = Envelope.parseAttempt(hold.getAttempt()).getDomains(0);
         Reservation reservation = checked.model()
                 .getDomain(originId)

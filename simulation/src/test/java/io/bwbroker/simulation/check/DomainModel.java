@@ -132,6 +132,11 @@ public final class DomainModel {
                     admittedReservationIds.add(decision.getReservationId());
                 } else {
                     refusedReservationIds.add(decision.getReservationId());
+                    // The origin's own refusal of a route is progress without a signal.
+                    Reservation request = reservations.get(decision.getReservationId());
+                    if (request != null) {
+                        recordProgress(request, entryTimeMs);
+                    }
                 }
             }
             case ConfigChangeEntry _ -> capacityValidFromS = pastEndS;

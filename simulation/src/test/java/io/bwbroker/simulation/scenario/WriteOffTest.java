@@ -144,7 +144,7 @@ class WriteOffTest {
     }
 
     @Test
-    void expectedFailureRestartedLastDomainKeepsAHoldForItsOtherNeighbour() {
+    void restartedLastDomainKeepsNoHoldForItsOtherNeighbour() {
         base.dropSignals("d0", "d1", Signal.Type.HOLD);
         scenario.startRequest("feed", Scenario.createRequest("d0", "d1", 1_000).toBuilder());
         List.of("d2", "d1", "d0").forEach(base::stop);
@@ -153,7 +153,7 @@ class WriteOffTest {
 
         base.runForMs(10_000);
 
-        assertThat(scenario.getHistory("d0").listHolds()).hasSize(1);
+        assertThat(scenario.getHistory("d0").listHolds()).isEmpty();
     }
 
     @Test
