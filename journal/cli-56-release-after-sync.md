@@ -12,3 +12,5 @@
 **Options.** The command could revise the end instead of failing, but with several extensions it cannot tell which time the name stands for.
 
 **Test.** `SyncIT`: `printsTheCreditOfTheReplacementOfAnExtension` and `rejectsTheReleaseOfAPartWhoseTimeASyncHasReassigned`.
+
+**Seen failing.** With `ReleaseCommand` from before the fix, the first missed the credit in the output, and all four cases of the second failed at the exit code of `release`.

@@ -9,3 +9,5 @@
 **Test.** `SyncIT.removesNoLabelBecauseFurtherColumnsPrecedeIt`.
 
 **A regression of this fix.** A model tester found that a label added elsewhere blocked the sync if an ignored or misread heading had its name. Only the labels of the applied row count now (`SyncIT.takesNoLabelFromElsewhereForAnIgnoredColumn`).
+
+**Seen failing.** With the check disabled for a 15th column, `removesNoLabelBecauseFurtherColumnsPrecedeIt` failed at the exit code of the sync.

@@ -7,3 +7,5 @@
 **Fix.** Both use `Feed.mergeLabels`.
 
 **Test.** `SyncIT.selectsAFeedByARetainedLabel`.
+
+**Seen failing.** With `LabelOptions` from before the fix, `release --label` exited with 2, and the test failed. The part in `statement` was not reverted.

@@ -13,3 +13,5 @@
 **Test.** `PublishedSheetTest`: `readsTheZoneOfASelectedHeading` and `rejectsAnUnresolvedAbbreviationInASelectedHeading`.
 
 **A regression of this fix.** A model tester found that `UTC+8 SGT` had become an error. An offset now stands beside the abbreviation of a zone without daylight saving (`PublishedSheetTest.readsTheZoneOfASelectedHeading`).
+
+**Seen failing.** With `Zones` from before the fix, five cases of the first test failed, and four of the second.
