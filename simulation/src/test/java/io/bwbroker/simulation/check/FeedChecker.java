@@ -158,9 +158,8 @@ final class FeedChecker {
             }
             startS = findOwnExtraTime(old).map(time -> time.getStartS() + intent.getShiftS()).stream()
                     .reduce(startS, Math::max);
-            if (startS > old.getStartS()
-                    && findOwnExtraTime(old).orElseThrow().getEndS() + intent.getShiftS() != old.getEndS()) {
-                long endS = findOwnExtraTime(old).orElseThrow().getEndS() + intent.getShiftS();
+            long endS = startS > old.getStartS() ? findExtraEndS(old) + intent.getShiftS() : old.getEndS();
+            if (endS != old.getEndS()) {
                 verify(
                         RequestChecker.computeEndS(replacement.getRequest(), startS, endS) == endS
                                 && (!replacement.getRequest().hasStartS()
@@ -180,6 +179,19 @@ final class FeedChecker {
                 "%s does not count its time from start_s=%s",
                 replacement,
                 startS);
+    }
+
+    /** Returns the unshifted end of the own extra time of {@code holder}. A later extension of the leg takes over the time that it buys. */
+    private long findExtraEndS(Reservation holder) {
+        ExtraTime own = findOwnExtraTime(holder).orElseThrow();
+        return listMembers(holder.getFeedId()).stream()
+                .filter(other -> Reservations.isUnreleased(other)
+                        && other.getLegId().equals(holder.getLegId())
+                        && (other.getArrivalMs() > holder.getArrivalMs() || other.getStartS() >= holder.getEndS()))
+                .flatMap(other -> other.getExtraTimes().getEntriesList().stream())
+                .filter(later -> later.getEndS() > own.getStartS())
+                .mapToLong(ExtraTime::getStartS)
+                .reduce(own.getEndS(), Math::min);
     }
 
     private static Optional<ExtraTime> findOwnExtraTime(Reservation reservation) {
