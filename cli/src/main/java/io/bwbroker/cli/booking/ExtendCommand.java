@@ -2,6 +2,7 @@ package io.bwbroker.cli.booking;
 
 import static io.bwbroker.cli.support.text.ValueParser.parseOption;
 
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.text.Formats;
@@ -12,6 +13,7 @@ import io.bwbroker.client.Feed;
 import io.bwbroker.client.FeedRevision;
 import io.bwbroker.client.Refusal;
 import io.bwbroker.client.Reservation;
+import io.bwbroker.client.ReservationRequest;
 import io.bwbroker.client.RetryRules;
 import io.bwbroker.core.model.names.Identifiers;
 import java.io.PrintWriter;
@@ -26,7 +28,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,6 +37,9 @@ import picocli.CommandLine.Parameters;
         name = "extend",
         description = "Extends feeds with their backups: all of an origin, or none. Exits 1 if that is refused.")
 public final class ExtendCommand extends CustomerCommand {
+    /** What one origin buys: revisions of {@code feedIds}, and {@code requests} for lone backups. {@code refusals} are of earlier runs. */
+    private record Extensions(Set<String> feedIds, Map<String, ReservationRequest> requests, List<Refusal> refusals) {}
+
     /** An origin accepts a start up to 15 minutes in the past. */
     private static final Duration MAX_END_AGE = Duration.ofMinutes(15);
 
@@ -65,27 +69,35 @@ public final class ExtendCommand extends CustomerCommand {
         FeedRevision revision = FeedRevision.EMPTY.withExtraTime(extraTime);
         List<Feed> feeds = selectFeeds(federation);
         Set<String> refusals = new TreeSet<>();
-        Map<Boolean, List<Feed>> feedsByIsBackupOnly = feeds.stream()
-                .filter(feed -> isSeparateBackup(feed, feeds) || !hasInheritedExtension(federation, feed))
-                .collect(Collectors.partitioningBy(
-                        feed -> isSeparateBackup(feed, feeds) || hasCancelledPrimary(federation, feed)));
-        feedsByIsBackupOnly.getOrDefault(false, List.of()).stream()
-                .collect(Collectors.groupingBy(
-                        Feed::origin,
-                        TreeMap::new,
-                        Collectors.mapping(Feed::feedId, Collectors.toCollection(TreeSet::new))))
-                .forEach((origin, feedIds) -> extendFeeds(federation.getClient(origin), feedIds, revision)
-                        .forEach(refusal -> refusals.add(describeRefusal(origin, refusal))));
-        for (Feed feed : feedsByIsBackupOnly.getOrDefault(true, List.of())) {
-            if (refusals.isEmpty()) {
+        Map<String, Extensions> extensionsByOrigin = new TreeMap<>();
+        for (Feed feed : feeds) {
+            Extensions extensions = extensionsByOrigin.computeIfAbsent(
+                    feed.origin(), _ -> new Extensions(new TreeSet<>(), new TreeMap<>(), new ArrayList<>()));
+            BrokerClient origin = federation.getClient(feed.origin());
+            String backupExtensionId = feed.feedId() + RowFeeds.BACKUP_SUFFIX + ":" + name;
+            Optional<Reservation> earlier = findExtension(origin, backupExtensionId)
+                    .filter(extension -> extension.outcome() != Reservation.Outcome.PENDING)
+                    .filter(_ -> origin.getRevision(feed.feedId(), name).isEmpty()
+                            && findExtension(origin, feed.feedId() + ":" + name).isEmpty());
+            earlier.map(Reservation::refusal).ifPresent(extensions.refusals::add);
+            boolean separateBackup = isSeparateBackup(feed, feeds);
+            if (earlier.isPresent() || (!separateBackup && hasInheritedExtension(federation, feed))) {
+                continue;
+            }
+            if (separateBackup || hasCancelledPrimary(federation, feed)) {
                 String backupId = Lookups.listBookedParts(feed, true).getFirst().requestId();
-                Optional.ofNullable(federation
-                                .getClient(feed.origin())
-                                .extend(feed.feedId() + RowFeeds.BACKUP_SUFFIX + ":" + name, backupId, extraTime)
-                                .refusal())
-                        .ifPresent(refusal -> refusals.add(describeRefusal(feed.origin(), refusal)));
+                extensions.requests.put(
+                        backupExtensionId,
+                        ReservationRequest.extending(backupId)
+                                .duration(extraTime)
+                                .build());
+            } else {
+                extensions.feedIds.add(feed.feedId());
             }
         }
+        extensionsByOrigin.forEach(
+                (origin, extensions) -> extendFeeds(federation.getClient(origin), extensions, revision)
+                        .forEach(refusal -> refusals.add(describeRefusal(origin, refusal))));
         printFeeds(
                 federation,
                 feeds.stream().flatMap(feed -> federation.getClient(feed.origin()).getFeed(feed.feedId()).stream()),
@@ -170,30 +182,37 @@ public final class ExtendCommand extends CustomerCommand {
                         id + " is " + ReservationPrinter.describeStatus(Lookups.fetchReservation(origin, id))));
     }
 
+    private static Optional<Reservation> findExtension(BrokerClient origin, String requestId) {
+        return Optional.of(requestId)
+                .filter(Identifiers::isValidRequestId)
+                .flatMap(origin::get)
+                .filter(extension -> extension.extendedRequestId() != null);
+    }
+
     /** Extends the feeds that have no revision {@code name} yet, and returns the refusals of this run and of earlier ones. */
-    private List<Refusal> extendFeeds(BrokerClient origin, Set<String> feedIds, FeedRevision revision) {
-        List<Refusal> refusals = new ArrayList<>();
+    private List<Refusal> extendFeeds(BrokerClient origin, Extensions extensions, FeedRevision revision) {
+        Set<String> feedIds = extensions.feedIds;
+        Map<String, ReservationRequest> requests = extensions.requests;
+        List<Refusal> refusals = new ArrayList<>(extensions.refusals);
         Map<String, FeedRevision> revisions = new TreeMap<>();
         for (String feedId : feedIds) {
             boolean repeated = origin.getRevision(feedId, name).isPresent();
             // Earlier releases booked FEED:NAME without a revision.
-            Optional<Reservation> earlier = Optional.of(feedId + ":" + name)
-                    .filter(id -> !repeated && Identifiers.isValidRequestId(id))
-                    .flatMap(origin::get)
-                    .filter(extension -> extension.extendedRequestId() != null);
+            Optional<Reservation> earlier = repeated ? Optional.empty() : findExtension(origin, feedId + ":" + name);
             if (earlier.isPresent()) {
                 earlier.map(Reservation::refusal).ifPresent(refusals::add);
-            } else if (repeated || feedIds.size() == 1) {
+            } else if (repeated || (feedIds.size() == 1 && requests.isEmpty() && refusals.isEmpty())) {
                 Optional.ofNullable(origin.reviseFeed(feedId, name, revision).refusal())
                         .ifPresent(refusals::add);
             } else {
                 revisions.put(feedId, revision.withRevisionId(name));
             }
         }
-        if (!revisions.isEmpty() && refusals.isEmpty()) {
-            String groupId = "extend:" + Hashing.sha256().hashUnencodedChars(name + revisions.keySet());
+        if (!(revisions.isEmpty() && requests.isEmpty()) && refusals.isEmpty()) {
+            String groupId = "extend:"
+                    + Hashing.sha256().hashUnencodedChars(name + Sets.union(revisions.keySet(), requests.keySet()));
             Optional.ofNullable(
-                            origin.reserveGroup(groupId, Map.of(), revisions).refusal())
+                            origin.reserveGroup(groupId, requests, revisions).refusal())
                     .ifPresent(refusals::add);
         }
         return refusals;

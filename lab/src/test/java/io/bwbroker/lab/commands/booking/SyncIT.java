@@ -815,6 +815,37 @@ class SyncIT extends SyncFixture {
     }
 
     @Test
+    void repeatsNoExtensionOfABackupAfterItsPrimaryIsBookedAgain() throws Exception {
+        runSync(0, "", addBackup(createRow("again")));
+        runCommand(0, "release again --reservation");
+        runCommand(0, "extend extra again --duration 30m");
+        getWest().reviseFeed("again", "repair", FeedRevision.EMPTY);
+        List<String> expectedLegs = describeLegs(getFeed("again"));
+
+        runCommand(0, "extend extra again --duration 30m");
+
+        assertThat(describeLegs(getFeed("again"))).isEqualTo(expectedLegs);
+    }
+
+    @Test
+    void extendsNoFeedIfTheExtensionOfALoneBackupIsRefused() throws Exception {
+        runSync(
+                0,
+                "",
+                createRow("whole", "02:00", "04:00").replace("west-1", "east-1"),
+                addBackup(createRow("lone", "02:00", "04:00").replace("west-1,studio,6", "east-small,studio,4")));
+        runCommand(0, "release lone --reservation");
+        runCommand(
+                0,
+                "reserve blocker --source east-small --destination gallery --gbps 10 --duration 1h --start "
+                        + getTime("04:00"));
+
+        runCommand(1, "extend extra whole lone --duration 30m");
+
+        assertThat(getFeed("whole").end()).isEqualTo(getTime("04:00"));
+    }
+
+    @Test
     void buysNoReleasedPartWithAnExtension() throws Exception {
         runSync(0, "", addBackup(createRow("gap")));
         runCommand(0, "extend first gap --duration 30m");
