@@ -248,7 +248,9 @@ class WrittenOffRequestTest(ClusterTestCase):
         ):
             self.assertIn("written off: nothing of this request is booked", self.run_for_customer(1, *arguments))
         self.assertRegex(self.run_for_customer(0, "list"), f"{request_id} +written_off")
-        self.assertNotIn("may still change", self.run_for_customer(0, "statement"))
+        statement = self.run_for_customer(2, "statement")
+        self.assertRegex(statement, r"TOTAL,.*\n.*incomplete, because b did not answer")
+        self.assertNotIn("may still change", statement)
 
         sheet_file = self.cluster.work_directory / "sheet.csv"
         sheet_file.write_text(f"id,source,destination,gbps,start,duration\n{request_id},stadium,gallery,1,{start},1h")

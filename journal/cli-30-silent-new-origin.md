@@ -14,6 +14,6 @@ that the result may be incomplete. The three commands do their work at the other
 
 **Cost.** While any carrier in `cluster.json` is down, these commands take 8 s longer and exit 2.
 
-**Changed test.** `test_only_a_carrier_with_sites_must_answer` required exit code 0 of `statement`. That assertion moved, with exit code 2 and the same `TOTAL`, to the new test.
+**Changed test.** `test_only_a_carrier_with_sites_must_answer` required exit code 0 of `statement`. That assertion moved, with exit code 2 and the same `TOTAL`, to the new test. `test_every_command_reports_the_write_off` likewise expects exit code 2 and the name of its dead carrier.
 
 **Test.** `BookingTest.test_a_command_about_all_feeds_fails_if_a_carrier_without_sites_is_silent` and `StaleViewScenarios.marksAStatementWhileACarrierWithoutSitesIsSilent`.

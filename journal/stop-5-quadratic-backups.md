@@ -23,7 +23,7 @@ The test has since passed whole once, in 55 s at a load of 6. At a load of 57 it
 revision of 256 members without labels had elections in both of two runs. A profile of its first leader, with only 122 samples, showed no dominant method.
 The state thread also answers the followers' fetches, so any turn that a busy host stretches beyond 500 ms can cause an election.
 
-**A mitigation that is not merged.** With the leader at 5% of a processor, the first turn of such a group took 2.5 to 5 s. The branch `late-feed` lets the leader announce that work in a
+**A mitigation that is not merged.** With the leader at 5% of a processor, the first turn of such a group took 2.5 to 5 s. A patch let the leader announce that work in a
 heartbeat, with the lag that already stretches the timeouts up to eightfold, and repeat that within the turn. A single announcement was not enough: the followers must also restart their
 fetch timeout. With that, the script had no election in two of three runs, and one in its second group in the third. The turns still took up to 3.6 s. A leader that
 falls silent after an announcement takes up to about 4 s to replace. A full fix needs a plan, decision and confirmation in pages.
