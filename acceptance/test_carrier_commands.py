@@ -57,3 +57,15 @@ class CarrierCommandTest(unittest.TestCase):
 
         self.wait_for_state("awaiting_resume")
         self.assertEqual(self.run_carrier(0, "statement"), expected_statement)
+
+    def test_statement_warns_after_a_forced_resume(self):
+        backup_file = self.cluster.work_directory / "backup"
+        self.run_carrier(0, "backup", backup_file)
+        self.node.kill_process()
+        self.run_carrier(0, "restore", backup_file, "--replace-data")
+
+        with pause_nodes(self.cluster.list_nodes("b")):
+            self.node.start_process()
+            self.wait_for_state("recovering")
+            self.run_carrier(0, "resume", "--force", "--wait", "0")
+            self.assertIn("may lack entries", self.run_carrier(0, "statement"))

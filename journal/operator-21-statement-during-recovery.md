@@ -4,7 +4,8 @@
 
 **Cause.** The ledger's listings answer during a recovery, and the command never read its state.
 
-**Fix.** It fails while the domain is `recovering` or `awaiting_neighbour`.
+**Fix.** It fails while the domain is `recovering` or `awaiting_neighbour`. A second model tester showed the same omission after `carrier resume --force`.
+There the command warns while a neighbour is not `recovered`. It does not fail, because that neighbour may never return.
 
 **Cost.** After a restart of all nodes beside a dead neighbour, a statement needs a write-off or `carrier resume` first.
 

@@ -1,5 +1,6 @@
 package io.bwbroker.cli.carrier;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.text.CsvOutput;
 import io.bwbroker.cli.support.text.Formats;
@@ -48,13 +49,21 @@ final class CarrierStatementCommand implements Callable<Integer> {
         String currency;
         try (OperatorClient operator = carrier.openOperator()) {
             String domain = operator.getEndpoint().id();
-            String state = operator.call("GET", "/v1/domain/recovery", null)
-                    .path("state")
-                    .asText();
+            JsonNode recovery = operator.call("GET", "/v1/domain/recovery", null);
+            String state = recovery.path("state").asText();
             if (state.equals("recovering") || state.equals("awaiting_neighbour")) {
                 throw new CommandException(
                         "domain " + domain + " is " + state
                                 + ", so its ledger may lack entries; GET /v1/domain/recovery names the neighbours that it waits for");
+            }
+            if (recovery.path("neighbours")
+                    .valueStream()
+                    .anyMatch(neighbour -> !neighbour.path("state").asText().equals("recovered"))) {
+                command.commandLine()
+                        .getErr()
+                        .println(
+                                "warning: the ledger of domain " + domain
+                                        + " may lack entries; GET /v1/domain/recovery names the neighbours that are not recovered");
             }
             currency = operator.getDirectory().currency();
             operator.forEachCharge(0, charge -> addEntry(domain, period, charge, false));

@@ -25,6 +25,7 @@ import io.bwbroker.core.state.RecoveryStates;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.SignalBatches;
 import io.bwbroker.core.state.StoreReader;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.DecisionRecord;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Group;
@@ -137,10 +138,14 @@ public final class Coordinator implements OriginListener {
 
     /** No neighbour has a receipt of a release whose answer this domain has presumed. Every related reservation is deposited. */
     private void depositIfPresumed(LocalAttempt local) {
-        if (Objects.requireNonNull(log.findAttemptRecord(local)).getReleasePresumed()) {
+        AttemptRecord credited = Objects.requireNonNull(log.findAttemptRecord(local));
+        if (credited.getReleasePresumed()) {
+            Reservation releasing =
+                    Objects.requireNonNull(feeds.findReservation(local.getCustomer(), local.getRequestId()));
             log.append(LogRecord.newBuilder()
-                    .addRelatedReservations(
-                            Objects.requireNonNull(feeds.findReservation(local.getCustomer(), local.getRequestId()))));
+                    .addRelatedReservations(releasing.toBuilder()
+                            .setTiersPresumed(credited.getDisruptionsCount() == 0)
+                            .build()));
         }
     }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.ReducedIntents;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Billing;
@@ -356,7 +357,8 @@ record ReleaseHandler(
                 return;
             }
         } else if (writeOff != null) {
-            AttemptRecord presumed = attemptRecord.getReleaseCrossed() && isPendingPlainRelease(attemptRecord)
+            AttemptRecord presumed = isPendingPlainRelease(attemptRecord)
+                            && (attemptRecord.getReleaseCrossed() || hasDepositedTiersPresumption(local))
                     ? attemptRecord
                     : addWriteOff(attemptRecord, writeOff);
             presumeCredits(local, presumed.toBuilder().setReleasePresumed(true).build());
@@ -374,6 +376,17 @@ record ReleaseHandler(
                 sendProgress(local, List.of(attemptRecord.getReleasedAtS()));
             }
         }
+    }
+
+    /** Returns whether a state that this origin has lost had credited {@code local} by the refund tiers. */
+    private boolean hasDepositedTiersPresumption(LocalAttempt local) {
+        if (!local.isOrigin() || state.getHeaderView().getIncarnation() == 0) {
+            return false;
+        }
+        Reservation deposited = Deposits.getRow(
+                        log::find, StoreKeys.createReservationKey(local.getCustomer(), local.getRequestId()))
+                .getReservation();
+        return deposited.getTiersPresumed() && deposited.getAttempt().equals(local.key());
     }
 
     /** The owner of the last link has no allocation across a closed border, and no signal crosses it. */

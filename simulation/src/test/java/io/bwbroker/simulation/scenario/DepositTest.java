@@ -12,6 +12,7 @@ import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.config.DescriptorSerials;
+import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.FeedSettings;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.store.StoreKeys.Table;
@@ -573,6 +574,34 @@ class DepositTest {
         assertThat(expected.getPhase()).isEqualTo(Phase.RELEASED);
         assertThat(deposits.readFeed("feed").getValue().getReservationsList()).containsExactly(expected);
         assertThat(scenario.getCounts("a").getCreditCount()).isOne();
+    }
+
+    /** A backup during the release has it without the report that it has crossed d1. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void releaseThatHasCrossedAWrittenOffCarrierKeepsItsCreditAfterARestore(boolean isBackupDuringRelease) {
+        WriteOffScenario chain = new WriteOffScenario();
+        chain.reserve("feed", chain.createRequest(600));
+        if (isBackupDuringRelease) {
+            chain.base.dropSignals("d0", "d1", Signal.Type.RELEASE);
+            chain.startRelease("feed");
+        }
+        Snapshot backup = chain.base.createSnapshot("d0");
+        chain.base.deliverAllSignals();
+        chain.base.dropSignals("d3", "d2", Signal.Type.RELEASED);
+        chain.startRelease("feed");
+        chain.base.runForMs(10_000);
+        chain.base.stop("d1");
+        chain.writeOff("d0", "d1");
+        Reservation expected = chain.getReservation("feed");
+
+        chain.base.restore("d0", backup);
+        chain.restart("d0");
+        chain.writeOff("d0", "d1");
+
+        assertThat(expected.getHopsList()).allMatch(hop -> hop.getCreditMicros() == 0);
+        assertThat(chain.getReservation("feed")).isEqualTo(expected);
+        assertThat(Deposits.isDeposited(expected)).isTrue();
     }
 
     @Test

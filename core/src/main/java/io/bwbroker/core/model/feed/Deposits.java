@@ -30,6 +30,7 @@ public final class Deposits {
     /** Returns whether an answer with {@code reservation} depends on a deposit. No receipt has the earlier refusals, or a release that a write-off has completed. */
     public static boolean isDeposited(Reservation reservation) {
         return isDepositedWithOutcome(reservation)
+                || reservation.getTiersPresumed()
                 || (hasOutcome(reservation) && reservation.getEarlierRefusalsCount() > 0)
                 || (reservation.getPhase() == Reservation.Phase.RELEASED
                         && reservation.getDisruptionsList().stream().anyMatch(Disruptions::isWriteOff));
