@@ -11,3 +11,5 @@
 **Regressions of that fix,** found by a model tester of the commands. The backup's extension was a request of its own, sent after the group. So a refusal left the other feeds extended,
 and a repetition that no longer saw a released primary bought a revision too. It is now a member of the origin's group, and an existing `FEED:backup:NAME` counts as done.
 `SyncIT.repeatsNoExtensionOfABackupAfterItsPrimaryIsBookedAgain` and `extendsNoFeedIfTheExtensionOfALoneBackupIsRefused` failed first.
+
+The same tester found that a revision also releases a backup that alone carries the time of a released first part. `extend` now fails there too (`releasesNoBackupOfAReleasedFirstPartWithAnExtension`, which failed first).

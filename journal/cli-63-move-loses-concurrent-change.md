@@ -9,3 +9,6 @@
 **Limit.** An origin on an earlier release takes no preconditions with a release. A value that only the old backup was given in that time is not carried over.
 
 **Test.** `SyncIT.keepsAChangeOfTheOldFeedOfAnUnfinishedMove`.
+
+**A regression of that fix,** found by a model tester of the commands: a release at the new origin sets no `changed_by`, so the sync that finished the move bought that backup again.
+Such a release now counts as a change. Without that, the sync in `keepsTheReleaseOfTheNewBackupOfAnUnfinishedMove` bought the backup.

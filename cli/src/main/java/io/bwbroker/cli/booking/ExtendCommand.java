@@ -151,19 +151,18 @@ public final class ExtendCommand extends CustomerCommand {
                                         .equals(Lookups.createRetryId(feed.feedId(), 1)));
     }
 
-    /** Returns whether only a backup remains of {@code feed}. Throws if its revision would buy any other time that the customer has released. */
+    /** Returns whether only a backup remains of {@code feed}. Throws if its revision would buy any other time that the customer has released, or release the backup of such time. */
     private boolean hasCancelledPrimary(FederationClient federation, Feed feed) {
         BrokerClient origin = federation.getClient(feed.origin());
+        ReleaseHistory history = historiesByOrigin.computeIfAbsent(feed.origin(), _ -> new ReleaseHistory(origin));
         if (!Lookups.isUnfinished(feed)
-                || !historiesByOrigin
-                        .computeIfAbsent(feed.origin(), _ -> new ReleaseHistory(origin))
-                        .hasCancelledGap(feed)
+                || !(history.hasCancelledGap(feed) || history.hasLoneEarlierBackup(feed))
                 || origin.getRevision(feed.feedId(), name).isPresent()) {
             return false;
         }
         if (RowFeeds.hasPrimary(feed) || Lookups.listBookedParts(feed, true).isEmpty()) {
             throw new CommandException(
-                    "nothing was extended, because a part of %s was released, and the extension would buy it again. Extend one leg with reserve --extends, or complete the feed with Change in the console"
+                    "nothing was extended, because a part of %s was released, and the extension would buy it again or release its backup. Extend one leg with reserve --extends, or complete the feed with Change in the console"
                             .formatted(feed.feedId()));
         }
         return true;

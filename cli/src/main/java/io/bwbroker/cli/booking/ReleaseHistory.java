@@ -82,6 +82,22 @@ public final class ReleaseHistory {
                                         .getOrDefault(part.requestId(), hasTermination(part) ? 0 : Long.MAX_VALUE)))));
     }
 
+    /** Returns the reservations of {@code feed} that were released without a replacement or a termination. */
+    public Stream<Reservation> streamCancelled(Feed feed) {
+        return streamParts(feed).filter(part -> !part.isBooked() && part.replacedBy() == null && !hasTermination(part));
+    }
+
+    /** Returns whether a revision of {@code feed} would release a backup that alone carries the time of a cancelled primary. */
+    public boolean hasLoneEarlierBackup(Feed feed) {
+        return Lookups.listBookedParts(feed, true).stream()
+                .filter(backup ->
+                        !"ended".equals(backup.state()) && backup.start().isBefore(feed.start()))
+                .anyMatch(backup -> streamCancelled(feed)
+                        .anyMatch(part -> "primary".equals(part.role())
+                                && part.start().isBefore(feed.start())
+                                && part.end().isAfter(backup.start())));
+    }
+
     /** Returns whether a revision of {@code feed} would buy time again that its customer has released. */
     public boolean hasCancelledGap(Feed feed) {
         return Stream.of(false, true)

@@ -307,7 +307,7 @@ final class RowComparison {
     }
 
     /** Returns the feed from which a sync has begun to move the row to {@code feed}. It can have changed since, and counts until {@code feed} is changed elsewhere. */
-    private static Optional<Feed> findUnfinishedMove(Feed feed, List<Feed> otherFeeds) {
+    private Optional<Feed> findUnfinishedMove(Feed feed, List<Feed> otherFeeds) {
         Lineage lineage = RowLabel.getLineage(feed.mergeLabels());
         boolean changedElsewhere = !feed.changedBy().startsWith(RowFeeds.GROUP_ID_PREFIX)
                 && !List.of(feed.feedId(), feed.feedId() + RowFeeds.BACKUP_SUFFIX)
@@ -320,7 +320,9 @@ final class RowComparison {
                                         Math.max(lineage.firstGeneration(), lineage.generation()))
                                 .contains(
                                         RowLabel.getLineage(other.mergeLabels()).generation()))
-                .findFirst();
+                .findFirst()
+                // A release does not set changed_by.
+                .filter(_ -> getHistory(feed).streamCancelled(feed).findAny().isEmpty());
     }
 
     /** Returns whether the row of {@code feed} is to be stored again, although no value changes. */

@@ -794,6 +794,35 @@ class SyncIT extends SyncFixture {
     }
 
     @Test
+    void keepsTheReleaseOfTheNewBackupOfAnUnfinishedMove() throws Exception {
+        runSync(0, "", addBackup(createRow("halfway")));
+        Map<String, String> labels = new HashMap<>(getFeed("halfway").labels());
+        labels.put("book.row", labels.get("book.row").replaceFirst("^2,0,", "2,1,"));
+        ReservationRequest.Builder request = createRequest(labels).source("east-1");
+        federation.reserve("halfway", request.protectable(true).build());
+        federation.reserve(
+                "halfway:backup",
+                request.protectable(false).diverseFrom("halfway").build());
+        runCommand(0, "release east/jelvane/halfway:backup");
+
+        runSync(0, "", addBackup(createRow("halfway")).replace("west-1", "east-1"));
+
+        assertThat(getFeed("halfway")).returns("east", Feed::origin).returns(false, Feed::backup);
+    }
+
+    @Test
+    void releasesNoBackupOfAReleasedFirstPartWithAnExtension() throws Exception {
+        runSync(0, "", addBackup(createRow("front")));
+        runCommand(0, "extend first front --duration 30m");
+        runCommand(0, "release front --reservation");
+        List<String> expectedLegs = describeLegs(getFeed("front"));
+
+        assertThat(runCommand(2, "extend second front --duration 15m")).contains("nothing was extended");
+
+        assertThat(describeLegs(getFeed("front"))).isEqualTo(expectedLegs);
+    }
+
+    @Test
     void rejectsARevisionOfAFeedThatHasLostALegSinceItWasRead() throws Exception {
         runSync(0, "", addBackup(createRow("halved")));
         FeedRevision revision = FeedRevision.EMPTY.withMbps(1).withExpectedFeed(getFeed("halved"));
@@ -816,15 +845,15 @@ class SyncIT extends SyncFixture {
 
     @Test
     void repeatsNoExtensionOfABackupAfterItsPrimaryIsBookedAgain() throws Exception {
-        runSync(0, "", addBackup(createRow("again")));
-        runCommand(0, "release again --reservation");
-        runCommand(0, "extend extra again --duration 30m");
-        getWest().reviseFeed("again", "repair", FeedRevision.EMPTY);
-        List<String> expectedLegs = describeLegs(getFeed("again"));
+        runSync(0, "", addBackup(createRow("repaired")));
+        runCommand(0, "release repaired --reservation");
+        runCommand(0, "extend extra repaired --duration 30m");
+        getWest().reviseFeed("repaired", "repair", FeedRevision.EMPTY);
+        List<String> expectedLegs = describeLegs(getFeed("repaired"));
 
-        runCommand(0, "extend extra again --duration 30m");
+        runCommand(0, "extend extra repaired --duration 30m");
 
-        assertThat(describeLegs(getFeed("again"))).isEqualTo(expectedLegs);
+        assertThat(describeLegs(getFeed("repaired"))).isEqualTo(expectedLegs);
     }
 
     @Test
