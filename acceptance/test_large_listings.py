@@ -19,7 +19,7 @@ def generate_reads(path, token):
     return chain(islice(generate_streams("GET", path, token), READ_COUNT), repeat(encode_frame(0xFF, 0, 0)))
 
 
-class LargeListingTest(ClusterTestCase):
+class LargeFeedTestCase(ClusterTestCase):
     topology = create_topology(
         [create_domain(name, 1, 1001, 333_337) for name in "az"],
         [create_link(link_id, "a", "z", "a", 20_000) for link_id in ("first", "second")],
@@ -34,6 +34,8 @@ class LargeListingTest(ClusterTestCase):
             self.assert_status(self.origin.put_group_until_final(f"backups-{batch}", backups), 201)
         return feed_id
 
+
+class LargeReadTest(LargeFeedTestCase):
     def test_parallel_reads_harm_no_other_customer(self):
         feed_id = self.book_largest_feed()
 
@@ -47,6 +49,8 @@ class LargeListingTest(ClusterTestCase):
         self.assertEqual(feed.status, 200)
         self.assertTrue(leader.find_pid())
 
+
+class LargeListingTest(LargeFeedTestCase):
     def test_parallel_listings_are_answered(self):
         self.book_largest_feed()
 

@@ -10,4 +10,4 @@ The answers that wait for a worker share 32 MiB by the rule of `CallBudget`.
 
 **Cost.** Calls about large feeds run at one per replication round. A client with more than 64 of them at once must repeat some.
 
-**Test.** `LargeListingTest.test_parallel_reads_harm_no_other_customer`, which failed first. The other customer's slowest setup now took 0.28 s. `LargeFeedTest.simultaneousReadsOfALargeFeedTakeTurnsOrAreShed`.
+**Test.** `LargeReadTest.test_parallel_reads_harm_no_other_customer`, which failed first. The other customer's slowest setup now took 0.28 s. `LargeFeedTest.simultaneousReadsOfALargeFeedTakeTurnsOrAreShed`.
