@@ -39,14 +39,14 @@ class Response:
 class DomainClient:
     """Thread-safe. `manifest` is the domain's element of cluster.json, and the lists receive the recorded calls."""
 
-    def __init__(self, manifest: Json, calls: list[RecordedCall], feed_calls: list[FeedCall]) -> None:
+    def __init__(self, manifest: Json, calls: list[RecordedCall], feed_calls: list[FeedCall] | None = None) -> None:
         self.id: str = manifest["id"]
         self.ca_file: str = manifest["ca_file"]
         self.operator_token: str = manifest["operator_token"]
         self.customer_tokens: dict[str, str] = manifest["customer_tokens"]
         self.urls: list[str] = [node["url"] for node in manifest["nodes"]]
         self._calls = calls
-        self._feed_calls = feed_calls
+        self._feed_calls = [] if feed_calls is None else feed_calls
         self._tls_context = ssl.create_default_context(cafile=self.ca_file)
         self._idle_connections: dict[str, deque[http.client.HTTPSConnection]] = defaultdict(deque)
 
