@@ -1,6 +1,5 @@
 package io.bwbroker.node.http;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.bwbroker.node.config.NodeConfig.Member;
 import io.bwbroker.node.http.transport.DeferredFlush;
@@ -36,8 +35,10 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,14 +67,20 @@ final class LeaderConnection extends Http2EventAdapter {
     private final Http2ConnectionHandler handler;
     private final List<ApiCall> queuedCalls = new ArrayList<>();
     private final IntObjectMap<Relay> relays = new IntObjectHashMap<>();
-    private final Multiset<String> unsentPollBytesByCaller = HashMultiset.create();
+    private final Multiset<String> unsentPollBytesByCaller;
+
+    /** The callers since the connection was last idle. */
+    private final Set<String> callers = new HashSet<>();
+
     private @Nullable Channel channel;
     private @Nullable Session session;
     private boolean retired;
     private boolean ticking;
     private long setupMs;
 
-    LeaderConnection(Member leader, EventLoop eventLoop, long silenceTimeoutMs) {
+    LeaderConnection(
+            Member leader, EventLoop eventLoop, long silenceTimeoutMs, Multiset<String> unsentPollBytesByCaller) {
+        this.unsentPollBytesByCaller = unsentPollBytesByCaller;
         this.leader = leader;
         this.authority = new AsciiString(leader.getUrl().substring("https://".length()));
         this.eventLoop = eventLoop;
@@ -108,7 +115,19 @@ final class LeaderConnection extends Http2EventAdapter {
         return !retired;
     }
 
+    int countCalls() {
+        return queuedCalls.size() + relays.size();
+    }
+
+    boolean isUsedBy(String caller) {
+        return callers.contains(caller);
+    }
+
     void forwardCall(ApiCall call) {
+        if (countCalls() == 0) {
+            callers.clear();
+        }
+        callers.add(call.getCaller());
         if (retired) {
             call.retry(BROKEN);
         } else if (session == null) {
@@ -243,7 +262,7 @@ final class LeaderConnection extends Http2EventAdapter {
     }
 
     private void scheduleTick() {
-        if (!ticking && !(relays.isEmpty() && queuedCalls.isEmpty())) {
+        if (!ticking && countCalls() > 0) {
             ticking = true;
             eventLoop.schedule(this::runTick, TICK_MS, TimeUnit.MILLISECONDS);
         }
