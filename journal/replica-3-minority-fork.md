@@ -11,3 +11,7 @@
 **Cost.** One small message for each vote. The members do not become equal by themselves.
 
 **Test.** `OldDiskTest.lateMemberOfALaterTermDoesNotDeposeRevertedMajority`. `SkewedSnapshotTest` no longer accepts a fork without a leader, and passed 4,000 seeds.
+
+**A remainder.** A model's rerun of `restore/k4_reverted_machines_fork.py` failed in 3 of 8 runs: those in which the reverted majority had elected another leader in the late node's term.
+`MessageRouter` drops every message whose header names another leader of the local term, and so dropped the reports, which are not repeated. It now passes them on; they never reach the Raft library.
+`OldDiskTest.lateMemberOfAReusedTermDoesNotDeposeRevertedMajority` failed in 5 of its 8 cases before that. Its first version passed without the fix, because the majority's log had grown as long as the late node's.

@@ -71,6 +71,10 @@ record MessageRouter(
         guard.mergeRecords(senderIndex, header.records());
         if (namesOtherLeaderOfTerm(header)) {
             divergence.recordReusedTerm(header, header.term());
+            // The report is not repeated, and shows whether this member must abstain from the next election.
+            if (message instanceof CommitReport report) {
+                forks.handleReport(senderIndex, report);
+            }
             return;
         }
         guard.offerResyncOffset(header.resyncOffset());

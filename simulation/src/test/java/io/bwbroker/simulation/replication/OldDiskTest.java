@@ -211,6 +211,31 @@ class OldDiskTest {
         fixture.commitEntries(20);
     }
 
+    /** The late member has the longer log of the term. With one {@code successorDistance} or both, it knows another leader of that term. */
+    @ParameterizedTest
+    @CsvSource({"3, 0, 1", "3, 0, 2", "3, 1, 1", "3, 1, 2", "4, 2, 1", "4, 2, 2", "5, 3, 1", "5, 3, 2"})
+    void lateMemberOfAReusedTermDoesNotDeposeRevertedMajority(int memberCount, long seed, int successorDistance) {
+        Map<Integer, SimulatedDisk> backups = copyFollowers(memberCount, seed, ReplicaOptions.DEFAULT);
+        int successor = (leader + successorDistance) % memberCount;
+        SimulatedProcess process = group.getProcess(leader);
+        process.execute(() -> process.getReplica().transferLeadership(successor));
+        fixture.awaitRole(successor, Role.LEADER);
+        fixture.commitEntries(100);
+        fixture.scheduler.runFor(1000);
+        long lateTerm = group.getStatus(leader).term();
+        List<SimulatedDisk.Batch> batches = rollBackFollowers(backups);
+        fixture.waitUntil("a member leads", () -> group.findLeader() >= 0);
+        fixture.scheduler.runFor(1000);
+        assertThat(group.getStatus(group.findLeader()).term()).isEqualTo(lateTerm);
+
+        group.startMember(leader);
+        fixture.scheduler.runFor(5000);
+
+        fixture.commitEntries(20);
+        group.crashMember(leader);
+        assertFormerLeaderKeeps(batches, 0);
+    }
+
     /** An emptied member asks the others in turn, so with some {@code leaderDistance} it first asks the former leader. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})
