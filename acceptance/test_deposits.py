@@ -66,6 +66,21 @@ class DepositTest(DataLossTestCase):
         wait_until("d has released the feed", lambda: not self.cluster.domains["d"].read_listing("allocations"))
         wait_until("the release is as before", lambda: self.origin.call_until_final("GET", "match").body == expected)
 
+    def test_restore_keeps_write_off_in_last_domain(self) -> None:
+        last = self.cluster.domains["b"]
+        self.assertEqual(self.put_until_final("match", destination="site-b").status, 201)
+        with self.restore_afterwards("b"):
+            self.cluster.list_nodes("a")[0].kill_process()
+            write_off = {"neighbour": "a", "reason": "insolvent"}
+            wait_until("the write-off ends", lambda: call_operator(last, "POST", "write-offs", write_off).status == 200)
+            (expected,) = last.read_listing("credits")
+        start_processes(self.cluster.list_nodes("a"))
+        self.wait_for_state("b", "serving")
+
+        self.assertEqual(last.read_listing("allocations"), [])
+        self.assertEqual([row | {"time": expected["time"]} for row in last.read_listing("credits")], [expected])
+        wait_until("a has released the feed", lambda: len(self.origin.read_listing("credits")) == 1, 30)
+
     def test_forced_resume_keeps_outcomes_that_only_dead_neighbour_has(self) -> None:
         group = {"reservations": [self.create_body(request_id="member", destination="site-d")]}
         with self.restore_afterwards("a"):

@@ -1,4 +1,4 @@
-# recovery-43: a retry waits for a lost attempt that is aborted (open)
+# recovery-43: a retry waits for a lost attempt that is aborted
 
 **Found by** a model tester of the operator's tools. It is a regression of the fix of recovery-25: `af8462bf` answers 201.
 
@@ -6,7 +6,16 @@
 
 **Cause.** `Transaction.refuse` sets `awaitsLostAttempt`. Only an adopted commit or the end of all scans ends that state, and nothing asks the last domain again.
 
-**Options.** The origin could negotiate again whenever one scan ends, or on a retry. If the lost attempt has committed, each such negotiation can be refused before the last domain, which turns a 503 into a 409 for a request that is charged.
-A fix must keep the request undecided in that case. That was not tried, for lack of time.
+| Option | Verdict |
+| --- | --- |
+| Negotiate again when a scan ends | The abort may not have reached the last domain by then. |
+| Negotiate again on a timer | Each round places holds and reads the last domain's ledger, for as long as a neighbour is down. |
+| Negotiate again on each call about the request | Chosen. |
 
-**Test.** `known-bugs/core/retry_waits_for_aborted_lost_hold.py`.
+**Fix.** The last domain says whether the lost attempt is only held. If so, the next call about the request starts another negotiation, which the last domain checks like the first.
+While a scan is pending, no refusal of that negotiation is recorded, because it does not show that the lost attempt is aborted. A committed attempt is not asked about again.
+
+**Limits.** A retry that no longer fits gets 503, not 409, until the scans end. So does a group whose deposit has returned, since a member may have been committed through the pending neighbour.
+A failover forgets the report, so the next negotiation counts as a first retry. A repetition across a carrier of an earlier release is not checked, which is recovery-25.
+
+**Tests.** `DepositTest.retryIsConfirmedOnceItsLostHoldIsAborted`. `retryThatHasMetItsLostHoldIsNotRefused` guards the 503, and passed before the fix too.

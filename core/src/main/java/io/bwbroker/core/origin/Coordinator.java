@@ -188,7 +188,11 @@ public final class Coordinator implements OriginListener {
     boolean reportsLostAttempt(Refusal refusal) {
         return refusal.getRule().equals(Limits.LOST_ATTEMPT_RULE)
                 && refusal.getReason() == Refusal.Reason.UNREACHABLE
-                && RecoveryStates.hasPendingScans(state.getHeaderView().getRecovery());
+                && hasPendingScans();
+    }
+
+    boolean hasPendingScans() {
+        return RecoveryStates.hasPendingScans(state.getHeaderView().getRecovery());
     }
 
     /** Ends the operation of the request with {@code reservationKey} if it only waits for its lost attempt. */
@@ -212,6 +216,9 @@ public final class Coordinator implements OriginListener {
         resumer.resumeDecided(reservation);
         ByteString key = Reservations.createKey(reservation);
         Transaction.Member member = findMember(key);
+        if (member != null && member.getTransaction().awaitsLostAttempt()) {
+            scheduler.enqueue(member.getTransaction()::renegotiateIfLostAttemptHeld);
+        }
         if (member != null && (member.mayBeConfirmed() || member.awaitsReleases())) {
             return member;
         }

@@ -64,7 +64,7 @@ final class Transaction {
 
         /** Rule 6: a state that is lost, or a leader of an earlier release, may have answered "confirmed". */
         boolean mayBeConfirmed() {
-            return awaitsLostAttempt || (inherited && reservation.getPhase() == Phase.COMMITTING);
+            return (lostAttempt != null && !isDecided()) || (inherited && reservation.getPhase() == Phase.COMMITTING);
         }
 
         @Override
@@ -149,6 +149,9 @@ final class Transaction {
 
     private boolean inherited;
     private boolean awaitsLostAttempt;
+    /** The last domain's latest report of an attempt that this origin has lost. */
+    private @Nullable Refusal lostAttempt;
+
     private int committedCount;
     /** By attempt. Created on first use, because a plain setup has none. */
     private @Nullable Multimap<ByteString, Disruption> deferredOutages;
@@ -197,6 +200,10 @@ final class Transaction {
 
     /** Rule 8: an earlier leader may have sent {@code COMMIT} for an inherited attempt. */
     boolean canBeRefused() {
+        return isNegotiating() && lostAttempt == null;
+    }
+
+    private boolean isNegotiating() {
         return !isDecided() && !awaitsLostAttempt && members.getFirst().signal == null;
     }
 
@@ -207,6 +214,17 @@ final class Transaction {
     /** Returns whether the negotiation has ended without an outcome, because the last domain has an attempt that this origin has lost. */
     boolean awaitsLostAttempt() {
         return awaitsLostAttempt;
+    }
+
+    /** Asks the last domain again if the lost attempt was only held there, because no scan reports its abort. */
+    void renegotiateIfLostAttemptHeld() {
+        // A recovery drops the members whose commits have returned.
+        if (awaitsLostAttempt
+                && Objects.requireNonNull(lostAttempt).getLostAttemptHeld()
+                && members.stream().allMatch(member -> member.equals(coordinator.findMember(member.key)))) {
+            awaitsLostAttempt = false;
+            renegotiate();
+        }
     }
 
     boolean isDecided() {
@@ -269,7 +287,7 @@ final class Transaction {
                     other.getRequest().getReroute() ? coordinator.findMember(Reservations.createKey(other)) : null;
             if (reroute != null) {
                 reroute.addContinuation(() -> {
-                    if (canBeRefused()) {
+                    if (isNegotiating()) {
                         renegotiate();
                     }
                 });
@@ -542,7 +560,11 @@ final class Transaction {
     /** Rule 7: the refusal is durable before the client sees it. {@code byOrigin} means that no domain has recorded it. */
     void refuse(Member cause, Reservation refused, boolean byOrigin) {
         abortAction.run();
-        awaitsLostAttempt = coordinator.reportsLostAttempt(refused.getRefusal());
+        if (coordinator.reportsLostAttempt(refused.getRefusal())) {
+            lostAttempt = refused.getRefusal();
+        }
+        // A later refusal does not show that the lost attempt is aborted. A write-off ends the request in either case.
+        awaitsLostAttempt = lostAttempt != null && coordinator.hasPendingScans() && !refused.getNeverConfirmed();
         if (awaitsLostAttempt) {
             abortAction = () -> {};
             if (permit != null) {

@@ -110,6 +110,21 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                 .build();
     }
 
+    /** Returns the commit and release in {@code deposited}, which this domain has sealed. It has no context, and so depends on no other record. */
+    VerifiedRecord convertIsolatedRelease(AttemptRecord deposited) {
+        Hold hold = deposited.getHold();
+        return addRelease(
+                        LocalAttempt.parseStored(hold.getAttempt(), domainId),
+                        CommitReceipt.newBuilder().setOffer(hold.getOffer()).build(),
+                        deposited.getDownstreamOffersList(),
+                        deposited.getCommitReceiptsList(),
+                        BorderRecord.newBuilder()
+                                .addAllReleaseReceipts(deposited.getReleaseReceiptsList())
+                                .build(),
+                        /* fromDownstream= */ false)
+                .withDisruptions(deposited.getDisruptionsList());
+    }
+
     ByteString sealCommit(LocalAttempt local, CommitReceipt receipt, List<Offer> downstreamOffers) {
         return sealer.sealCommit(local.key(), downstreamOffers, receipt);
     }

@@ -52,7 +52,9 @@ record DepositAdopter(
         ConfigChanges configChanges,
         ReceiptSealer sealer,
         DepositRebuilder rebuilder,
-        DepositSender sender) {
+        DepositSender sender,
+        BorderRecords records,
+        RecordAdopter adopter) {
 
     /** Returns a position that this domain's history lacks if it has signed {@code last} and lost it, and otherwise the empty one. */
     LogCounters findLostPosition(DepositChunk last) {
@@ -99,6 +101,10 @@ record DepositAdopter(
 
     private void applyDeposit(long id, Deposit deposit, Consumer<BorderRecord> recordAdopter) {
         deposit.getOutageChangesList().forEach(change -> adoptOutage(id, change));
+        // A released record without a context needs no capacity and no other record, so it has no obstacle.
+        deposit.getIsolatedReleasesList()
+                .forEach(released -> adopter.adoptRecord(
+                        records.convertIsolatedRelease(released), Set.of(), /* standsAlone= */ true));
         Set<ByteString> reservationKeys = new LinkedHashSet<>();
         Set<ByteString> groupKeys = new LinkedHashSet<>();
         for (Group group : deposit.getGroupsList()) {

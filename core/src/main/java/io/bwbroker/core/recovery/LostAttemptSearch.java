@@ -64,23 +64,29 @@ final class LostAttemptSearch {
         List<WaitingHold> batch = List.copyOf(waitingHolds.values());
         ImmutableSet<String> reservationIds =
                 batch.stream().map(hold -> hold.local.getReservationId()).collect(ImmutableSet.toImmutableSet());
-        Map<String, Long> firstArrivalsMs = new HashMap<>();
+        Map<String, Long> heldArrivalsMs = new HashMap<>();
         // First, so that a hold which commits during the read is not missed.
-        state.getHolds().getLoggedHolds().forEach(hold -> addAttempt(firstArrivalsMs, hold.getAttempt()));
+        state.getHolds().getLoggedHolds().forEach(hold -> addAttempt(heldArrivalsMs, hold.getAttempt()));
         reader.readHistory(history -> history.findCommittedHolds(reservationIds), holds -> {
+            Map<String, Long> committedArrivalsMs = new HashMap<>();
             holds.forEach(hold ->
-                    addAttempt(firstArrivalsMs, LocalAttempt.parseStored(hold.getAttempt(), state.getDomainId())));
-            batch.forEach(hold ->
-                    finishSearch(hold, firstArrivalsMs.getOrDefault(hold.local.getReservationId(), Long.MAX_VALUE)));
+                    addAttempt(committedArrivalsMs, LocalAttempt.parseStored(hold.getAttempt(), state.getDomainId())));
+            batch.forEach(hold -> finishSearch(
+                    hold, hasLostAttempt(hold, heldArrivalsMs), hasLostAttempt(hold, committedArrivalsMs)));
             reading = false;
             startSearch();
         });
     }
 
-    private void finishSearch(WaitingHold hold, long firstArrivalMs) {
+    private static boolean hasLostAttempt(WaitingHold hold, Map<String, Long> firstArrivalsMs) {
+        long firstArrivalMs = firstArrivalsMs.getOrDefault(hold.local.getReservationId(), Long.MAX_VALUE);
+        return firstArrivalMs <= getLossTimeMs(hold.signal) && firstArrivalMs < hold.local.getArrivalMs();
+    }
+
+    private void finishSearch(WaitingHold hold, boolean isHeld, boolean isCommitted) {
         LocalAttempt local = hold.local;
         waitingHolds.remove(local.key());
-        if (firstArrivalMs <= getLossTimeMs(hold.signal) && firstArrivalMs < local.getArrivalMs()) {
+        if (isHeld || isCommitted) {
             environment.sendSignal(
                     local.getUpstreamDomain(),
                     Signal.newBuilder()
@@ -89,7 +95,8 @@ final class LostAttemptSearch {
                             .setRefusal(local.createRefusal(
                                             Refusal.Reason.UNREACHABLE,
                                             "the origin has lost an earlier attempt of this request")
-                                    .setRule(Limits.LOST_ATTEMPT_RULE))
+                                    .setRule(Limits.LOST_ATTEMPT_RULE)
+                                    .setLostAttemptHeld(!isCommitted))
                             .build());
         } else {
             clearedSignal = hold.signal;

@@ -111,7 +111,14 @@ public final class RollbackGuard implements SignalFilter {
         depositSender = new DepositSender(state, reader, channel, records.sealer(), sessions);
         ConfigChanges configChanges = new ConfigChanges(state, log, clockGuard, environment);
         DepositAdopter deposits = new DepositAdopter(
-                state, log, configChanges, records.sealer(), new DepositRebuilder(coordinator), depositSender);
+                state,
+                log,
+                configChanges,
+                records.sealer(),
+                new DepositRebuilder(coordinator),
+                depositSender,
+                records,
+                adopter);
         depositKeeper = new DepositKeeper(reader, channel, options.maxDepositBytes());
 
         gate = new StartupGate(log, scheduler, channel, sessions, neighbours);

@@ -63,6 +63,22 @@ record VerifiedRecord(
                         .build());
     }
 
+    /** Returns this released record with {@code disruptions}, of which its receipts have only some. */
+    VerifiedRecord withDisruptions(List<Disruption> disruptions) {
+        return new VerifiedRecord(
+                local,
+                receipt,
+                downstreamOffers,
+                commitReceipts,
+                releaseTimesS,
+                extraCreditsMicros,
+                releaseReceipts,
+                ownRelease.toBuilder()
+                        .clearClaimedDisruptions()
+                        .addAllClaimedDisruptions(disruptions)
+                        .build());
+    }
+
     /** Returns the fields that a {@code BorderRecord} needs, as those of a domain that has written no credit. */
     AttemptRecord toAttemptRecord() {
         return AttemptRecord.newBuilder()

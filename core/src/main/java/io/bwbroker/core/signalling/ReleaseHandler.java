@@ -15,9 +15,11 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.AttemptRecord;
+import io.bwbroker.proto.Deposit;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.Hold;
@@ -606,7 +608,7 @@ record ReleaseHandler(
         credited = addReceipts(local, credited, answer.getReceiptsList())
                 .addReleaseReceipts(sealer.sealRelease(local.key(), receipt.build()))
                 .build();
-        log.append(LogRecord.newBuilder().setCredit(createCreditRecord(local, credited)));
+        appendRelease(local, credited, LogRecord.newBuilder().setCredit(createCreditRecord(local, credited)));
         sendReleased(local, credited);
     }
 
@@ -710,8 +712,20 @@ record ReleaseHandler(
         ReleaseRecord release = pending
                 ? ReleaseRecord.newBuilder().setAttemptRecord(attemptRecord).build()
                 : createCreditRecord(local, attemptRecord);
-        log.append(record.setRelease(release)).markAwaited();
+        appendRelease(local, attemptRecord, record.setRelease(release)).markAwaited();
         return attemptRecord;
+    }
+
+    /** Appends {@code record}, which stores {@code released}. That is also deposited if no neighbour on the path can receive its receipts. */
+    private PendingEntry appendRelease(LocalAttempt local, AttemptRecord released, LogRecord.Builder record) {
+        if (sender.findWriteOff(local.getUpstreamDomain(), released.getHold()) == null
+                || (!local.isLast() && sender.isConnected(local.getDownstreamDomain()))) {
+            return log.append(record);
+        }
+        return log.appendAtomically(() -> {
+            log.append(record);
+            log.appendDeposit(Deposit.newBuilder().addIsolatedReleases(released).build());
+        });
     }
 
     /** Returns the disruptions that a reconciliation reports. All of them, in each domain's receipt, might not fit the signal. */

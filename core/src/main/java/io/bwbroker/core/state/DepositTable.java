@@ -18,6 +18,9 @@ import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.StateHeader;
+import io.bwbroker.proto.StateHeaderOrBuilder;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,23 +119,28 @@ final class DepositTable {
         if (content == null) {
             return;
         }
-        ByteString serialized = content.build().toByteString();
+        Deposit deposit = content.build();
         content = null;
+        createChunks(header, deposit).forEach(chunk -> putChunk("", chunk, transaction));
+    }
+
+    /** Returns the chunks of {@code deposit}, with the IDs that follow those in {@code header}. */
+    static List<DepositChunk> createChunks(StateHeaderOrBuilder header, Deposit deposit) {
+        ByteString serialized = deposit.toByteString();
         long firstId = Math.max(header.getLastDepositId(), Deposits.getMinId(header.getEpoch())) + 1;
         int chunkCount = Math.ceilDiv(serialized.size(), Deposits.MAX_CHUNK_BYTES);
+        List<DepositChunk> chunks = new ArrayList<>(chunkCount);
         for (int i = 0; i < chunkCount; i++) {
             int offset = i * Deposits.MAX_CHUNK_BYTES;
-            putChunk(
-                    "",
-                    DepositChunk.newBuilder()
-                            .setId(firstId + i)
-                            .setFirstId(firstId)
-                            .setChunkCount(chunkCount)
-                            .setContent(serialized.substring(
-                                    offset, Math.min(serialized.size(), offset + Deposits.MAX_CHUNK_BYTES)))
-                            .build(),
-                    transaction);
+            chunks.add(DepositChunk.newBuilder()
+                    .setId(firstId + i)
+                    .setFirstId(firstId)
+                    .setChunkCount(chunkCount)
+                    .setContent(serialized.substring(
+                            offset, Math.min(serialized.size(), offset + Deposits.MAX_CHUNK_BYTES)))
+                    .build());
         }
+        return chunks;
     }
 
     private void putChunk(String neighbourId, DepositChunk chunk, Transaction transaction) {

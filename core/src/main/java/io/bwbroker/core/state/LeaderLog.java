@@ -15,6 +15,8 @@ import io.bwbroker.core.model.store.AttemptRecordKeys;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.AttemptRecord;
+import io.bwbroker.proto.Deposit;
+import io.bwbroker.proto.DepositChunkRecord;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
@@ -137,6 +139,13 @@ public final class LeaderLog {
             atomic = false;
         }
         return entry;
+    }
+
+    /** Logs the chunks of {@code deposit}, so that a replica needs no rule to derive them. */
+    public void appendDeposit(Deposit deposit) {
+        DepositTable.createChunks(state.getHeaderView(), deposit)
+                .forEach(chunk -> append(LogRecord.newBuilder()
+                        .setDepositChunk(DepositChunkRecord.newBuilder().setChunk(chunk))));
     }
 
     /** {@code subject} is a reservation ID, or the neighbour of a write-off. */

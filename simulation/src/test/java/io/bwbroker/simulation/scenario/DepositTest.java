@@ -301,6 +301,73 @@ class DepositTest {
         assertThat(scenario.getCounts("z").getChargeCount()).isOne();
     }
 
+    /** The neighbour x is down, so the scans do not end. No neighbour has the deposit of the group. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retryIsConfirmedOnceItsLostHoldIsAborted(boolean isGroup) {
+        WriteOffScenario chain = new WriteOffScenario(
+                WriteOffScenario.createSpec().addDomain("x", 1).addLink("x", "x", "d0", 1_000));
+        ReservationRequest request = chain.createRequest(600).clearPath().build();
+        Map<String, ReservationRequest> requests = new TreeMap<>(Map.of("m1", request, "m2", request));
+        Supplier<ClientCall<?>> sendRequest = () -> isGroup
+                ? chain.base.checker.reserveGroup("d0", "match", requests)
+                : chain.base.checker.reserve("d0", "m1", request);
+        Snapshot backup = chain.base.createSnapshot("d0");
+        chain.base.dropSignals("t", "d0", Signal.Type.HELD);
+        chain.base
+                .federation
+                .getNetwork()
+                .setBorderInterceptor(envelope -> envelope.parseBorderMessage().hasDepositBatch());
+        sendRequest.get();
+        chain.base.runForMs(200);
+        List.of("t", "x").forEach(chain.base::stop);
+        chain.base.restore("d0", backup);
+        chain.base.deliverAllSignals();
+        chain.base.federation.getNetwork().setBorderInterceptor(_ -> false);
+        chain.restart("d0");
+        assertUnavailable(chain.base.await(sendRequest.get()));
+        assertUnavailable(chain.base.await(sendRequest.get()));
+
+        chain.base.start("t");
+        chain.base.runForMs(10_000);
+        chain.base.await(sendRequest.get()).getValue();
+
+        assertThat(chain.getReservation("m1").getPhase()).isEqualTo(Phase.CONFIRMED);
+        chain.base.start("x");
+        chain.base.finish();
+        assertThat(chain.base.getCounts("d3").getChargeCount()).isEqualTo(isGroup ? 2 : 1);
+    }
+
+    /** b has committed the first attempt, and the only other route is full when the retry is repeated. */
+    @Test
+    void retryThatHasMetItsLostHoldIsNotRefused() {
+        Snapshot backup = scenario.createSnapshot("d0");
+        scenario.federation.getNetwork().setCut("d0", "a", true);
+        scenario.dropSignals("b", "z", Signal.Type.COMMIT);
+        ReservationRequest.Builder request = createRequest("z", 1_000);
+        scenario.checker.reserve("d0", "match", request.build());
+        scenario.federation
+                .getScheduler()
+                .runUntil(() -> scenario.getCounts("b").getChargeCount() > 0, 4_000);
+        scenario.runForMs(100);
+        List.of("b", "d0").forEach(scenario::stop);
+        scenario.deliverAllSignals();
+        scenario.federation.getNetwork().setCut("d0", "a", false);
+        restoreOriginWithForce(backup);
+        assertUnavailable(deposits.reserve("match", request));
+        scenario.runForMs(1_000);
+        ReservationRequest.Builder blocker = createRequest("a", RollbackScenario.CAPACITY_MBPS);
+        assertThat(deposits.reserve("blocker", blocker).getValue().getPhase()).isEqualTo(Phase.CONFIRMED);
+
+        assertUnavailable(deposits.reserve("match", request));
+        assertUnavailable(deposits.reserve("match", request));
+
+        scenario.start("b");
+        scenario.finish();
+        assertThat(deposits.reserve("match", request).getValue().getPathList()).containsExactly("b", "bz");
+        assertThat(scenario.getCounts("z").getChargeCount()).isOne();
+    }
+
     @Test
     void retryWithinTheOriginIsChargedOnce() {
         Snapshot backup = scenario.createSnapshot("d0");
@@ -574,6 +641,61 @@ class DepositTest {
         assertThat(expected.getPhase()).isEqualTo(Phase.RELEASED);
         assertThat(deposits.readFeed("feed").getValue().getReservationsList()).containsExactly(expected);
         assertThat(scenario.getCounts("a").getCreditCount()).isOne();
+    }
+
+    /** d3 is the last domain, and its write-off of d2 reaches no other domain of the path. */
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 1", "true, 600"})
+    void writeOffInTheLastDomainSurvivesARestore(boolean isInBackup, int reservationCount) {
+        WriteOffScenario chain = new WriteOffScenario();
+        Snapshot emptyBackup = chain.base.createSnapshot("d3");
+        List<String> requestIds =
+                IntStream.range(0, reservationCount).mapToObj(i -> "feed" + i).toList();
+        requestIds.forEach(id -> chain.reserve(id, chain.createRequest(0).setMbps(10)));
+        Snapshot backup = isInBackup ? chain.base.createSnapshot("d3") : emptyBackup;
+        chain.base.stop("d2");
+        chain.base.runForMs(5_000);
+        chain.base.await(chain.startWriteOff("d3", "d2")).getValue();
+        long expectedMicros = chain.getNetMicros("d3", requestIds.toArray(String[]::new));
+
+        chain.base.restore("d3", backup);
+        chain.restart("d3");
+
+        assertThat(chain.base.getCounts("d3").getCreditCount()).isEqualTo(reservationCount);
+        chain.base.start("d2");
+        chain.base.finish();
+        assertThat(chain.getNetMicros("d3", requestIds.toArray(String[]::new))).isEqualTo(expectedMicros);
+        assertThat(requestIds).allMatch(id -> chain.getReservation(id).getPhase() == Phase.RELEASED);
+    }
+
+    /** d2 writes d1 off while d3 is down too, so only x has a record of that. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writeOffBetweenTwoDeadCarriersSurvivesARestore(boolean writesOffDownstream) {
+        WriteOffScenario chain = new WriteOffScenario(
+                WriteOffScenario.createSpec().addDomain("x", 1).addLink("x", "x", "d2", 1_000));
+        chain.reserve("feed", chain.createRequest(0));
+        Snapshot backup = chain.base.createSnapshot("d2");
+        List.of("d1", "d3").forEach(chain.base::stop);
+        chain.writeOff("d2", "d1");
+        long expectedS = chain.getNowS();
+        if (writesOffDownstream) {
+            chain.base.runForMs(5_000);
+            chain.writeOff("d2", "d3");
+        }
+
+        chain.base.restore("d2", backup);
+        chain.restart("d2");
+        chain.base.start("d1", "d3");
+        chain.base.runForMs(30_000);
+
+        assertThat(chain.getReservation("feed").getPhase()).isEqualTo(Phase.RELEASED);
+        for (String domainId : List.of("d2", "d3")) {
+            assertThat(chain.listCredits(domainId, "feed"))
+                    .singleElement()
+                    .satisfies(credit -> assertThat(credit.getBillingTimeS()).isBetween(expectedS - 1, expectedS));
+        }
+        chain.base.finish();
     }
 
     /** A backup during the release has it without the report that it has crossed d1. */
