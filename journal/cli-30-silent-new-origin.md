@@ -17,3 +17,6 @@ that the result may be incomplete. The three commands do their work at the other
 **Changed test.** `test_only_a_carrier_with_sites_must_answer` required exit code 0 of `statement`. That assertion moved, with exit code 2 and the same `TOTAL`, to the new test. `test_every_command_reports_the_write_off` likewise expects exit code 2 and the name of its dead carrier.
 
 **Test.** `BookingTest.test_a_command_about_all_feeds_fails_if_a_carrier_without_sites_is_silent` and `StaleViewScenarios.marksAStatementWhileACarrierWithoutSitesIsSilent`.
+
+**Promises.** A model reviewer found none broken. C2 gives exit code 2 for a missing answer, and exit code 0 with an omitted feed would break M17 and C7. The round has also decided that no origin of a statement is
+dropped in silence. D21 is about signals, and these commands do call the silent carrier. Scripts that relied on exit code 0 beside a dead transit carrier do change, which the changelog says.

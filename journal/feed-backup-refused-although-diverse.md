@@ -18,3 +18,7 @@ the call. It now quotes only the members that a split would change, and the gaps
 **Cost.** Such a revision takes one more round of quotes. On a path that is slower than 700 ms, it pays the setup fees of a split that it may not need.
 
 **Test.** `BackupDiversityTest`.
+
+A model reviewer undid each fix. Without the split of feed-36, three of the four cases of `newBackupIsSplitOnlyIfNoRouteAvoidsAllPartsOfThePrimary` and all three of `terminatedPartsAreBoughtAgainBesideALegOnTwoRoutes` failed;
+the fourth needs no split. With the comparison of links only (feed-37), `revisionOfThePathMovesABackupThatSharesOnlyItsTransitCarrier` failed. With the product code of `7d7f4f3f` reverted in that same run,
+`quoteOfABackupThatCanBeSplitEndsWhileTheDestinationIsSilent` got 503, and `revisionQuotesOnlyTheMembersThatItCanSplit` failed.

@@ -9,6 +9,6 @@
 **Fix.** The timeout check closes a connection that has carried no valid token for three quarters of the request timeout.
 
 **Cost and limits.** One token lookup for each connection every 2.5 s. The other two parts of guard-11 are open, and were not attempted: both need a new protocol.
-`DishonestNeighbourTest` shows the forged refusal. The secret has no test, since no call exists that would rotate it.
+`DishonestNeighbourTest` shows the forged refusal. `known-bugs/core/backup_secret_survives_rotation.py` finds the same secret in the backups before and after the rotations of the token, the certificates and the CA.
 
 **Test.** `TokenValidityTest.connectionClosesOnceItCarriesNoValidToken`.

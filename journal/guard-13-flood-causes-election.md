@@ -12,3 +12,6 @@ A limit for each connection would cut off a client or follower with many calls i
 Before, 128 small connections of one token got another's large one closed. In the last 53 collections of six floods, the longest then took 163 ms.
 
 **Test.** `Http2Test.openStreamsCloseConnectionsOfTheTokenThatHasMost`, and `FloodTest.test_open_streams`, which no longer tolerates an election.
+
+**Promises.** A model reviewer found none broken by this limit, by reading. X15's limits still hold, and one connection can still use its 16,384 streams. X16 sheds complete calls with 429 at half of the
+limit, so the other half must be requests that are unfinished, not yet shed, or have an unread answer. X15 already closes connections for those at 48 MiB. Closing one cancels no request (S6), and the flood had broken X12.

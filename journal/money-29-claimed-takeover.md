@@ -10,3 +10,6 @@
 these domains see the same in both. They must refund in the first, or a second is charged twice. Any bound on the claim is a bound on the delay of a commit, which has none. A signature of the origin would not help, because the origin gains from the claim.
 
 **Test.** `CreditTest.expectedFailureClaimedReplacementOnAnotherPathBackdatesARefund`.
+
+**Promises.** It breaks M7, by which a domain uses no release time that is over 60 s from its clock, and so it stays in the README with that test. For a true replacement the same exception is deliberate:
+M7 would charge the delay twice, against B12 and M9. W11 already lets a neighbour invent a disruption, which credits more.

@@ -10,3 +10,5 @@ There the command warns while a neighbour is not `recovered`. It does not fail, 
 **Cost.** After a restart of all nodes beside a dead neighbour, a statement needs a write-off or `carrier resume` first.
 
 **Test.** `CarrierCommandTest.test_statement_fails_until_the_records_are_recovered`, which failed first. The tester's script passes, also with `--control`.
+
+A model reviewer saw `test_statement_warns_after_a_forced_resume` fail with the warning removed.

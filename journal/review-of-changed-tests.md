@@ -56,3 +56,18 @@ They now run for every seed. The hold of seed 216 is dead-22.
 
 Two exemptions are wider than their reasons. Beside a dead carrier, `RandomWorkload` gives a new request 13 calls without checking its progress. `DeadCarrierChecker` compares the ledgers of no confirmed reservation that has
 ended by then, although only one that ended before the carrier stopped needs that.
+
+## Changes after bd7e28f1
+
+Another model reviewer that wrote none of them read each modified or deleted line. No limit, seed or workload was lowered, and nothing had to be restored.
+
+| Check | Result |
+| --- | --- |
+| `DomainModel`: the origin's own refusal of a route restarts the deadline | More lenient, but the documented rule: a refused route is progress, also in the docs of `adc90eb` |
+| `FeedChecker.findExtraEndS` | It expects another end where a later extension has taken time over, and still requires exactly that end |
+| `test_booking`: `statement` after a write-off | Exit code 2 instead of 0 (cli-30). It also requires the dead carrier's name and the `TOTAL`. |
+| `LargeReadTest` | The same calls on a cluster of its own. On the shared one it failed in its setup with 422, because both tests use the same request IDs; the reviewer repeated that. |
+| `DeadCarrierChecker`, `ReachabilityModel`, `FeedChecker.isStalledChange`, `CheckedFederation` | Stricter: dead-22 has no exemption, two others need an injected fault or an earlier leader, and idle passes must store nothing. The random draws keep their order. |
+| `WriteOffTest` | An expected failure became the regression test of dead-22 |
+| `mutations.toml`, `acceptance/api.py` | The same two mutations on changed lines; an optional argument that the project's fixtures still pass |
+| `.ci/run` | Four acceptance clusters at a time instead of three, with the same limits |

@@ -30,6 +30,7 @@ check, so late signals now stop 3 s after healing. And it has to ignore writes t
 leader rewrites the header for a read barrier (this one was seen by reading, before the first run).
 
 Those two limits were lifted later. The bound is the documented 6 s, a late signal may arrive at any time, and `TimeoutChecker` gives each hold its own 10 s.
+The 6 s in `docs/api.md` weaken no promise. S1 has 202 after 5 s or 503, and S7 requires a durable request before a 202. `adc90eb` had the same two timeouts, of 5 s and 0.9 s, but did not document the second.
 
 ## Mutations
 

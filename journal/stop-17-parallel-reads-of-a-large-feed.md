@@ -11,3 +11,6 @@ The answers that wait for a worker share 32 MiB by the rule of `CallBudget`.
 **Cost.** Calls about large feeds run at one per replication round. A client with more than 64 of them at once must repeat some.
 
 **Test.** `LargeReadTest.test_parallel_reads_harm_no_other_customer`, which failed first. The other customer's slowest setup now took 0.28 s. `LargeFeedTest.simultaneousReadsOfALargeFeedTakeTurnsOrAreShed`.
+
+**Promises.** A model reviewer found none broken by these limits or that of guard-6, by reading. X16 says when a caller gets 429, not that it gets none earlier. The 429 and 503 are not final (S1), and the repeated call
+succeeds. The queue of X20 is that of new requests. A release of a large feed takes its turn too, and can be shed beyond its customer's 64 calls, as it could already be shed by X16.
