@@ -474,6 +474,7 @@ public final class CustomerHandler {
     }
 
     private void checkTracked(Reservation named) {
+        LegacyExtraTimes legacyExtraTimes = new LegacyExtraTimes(coordinator.getFeeds(), log);
         if (Reservations.wasConfirmed(named) && !Reservations.isUnreleased(named) && NamedPart.isExtraTime(named)) {
             FeedState feed = coordinator.getFeeds().getFeed(named);
             NamedPart part = NamedPart.resolve(feed, named);
@@ -484,9 +485,10 @@ public final class CustomerHandler {
                                 + "; nothing is released, so shorten the feed with a revision");
             }
             if (!Reservations.isUnreleased(part.present())) {
-                new LegacyExtraTimes(coordinator.getFeeds(), log).restoreEntries(feed, named);
+                legacyExtraTimes.restoreEntries(feed, named);
             }
         }
+        legacyExtraTimes.checkInterval("request_id", named);
     }
 
     /** Passes the reservation to {@code handler}, once it is not one that may be confirmed but looks pending. */

@@ -502,6 +502,7 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         if (!Reservations.getOriginalId(old).equals(Reservations.getOriginalId(named))) {
             throw createReleasedError("replaces", named);
         }
+        new LegacyExtraTimes(feeds, log).checkInterval("replaces", named);
         ReservationRequest request =
                 sent.toBuilder().setReplaces(old.getRequestId()).build();
         reservation

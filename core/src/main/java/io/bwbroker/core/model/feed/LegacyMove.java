@@ -5,14 +5,17 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.bwbroker.proto.ExtraTime;
 import io.bwbroker.proto.FeedIntent;
+import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Reservation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,28 @@ public record LegacyMove(FeedIntent intent, List<Reservation> members, List<Rese
                                 && ended.stream()
                                         .anyMatch(old -> old.getReplacedBy().equals(member.getRequestId())
                                                 && old.getStartS() > member.getStartS()));
+    }
+
+    /**
+     * Returns the {@code shift_s} that {@code revision} would add today. The old interval is taken from {@code ended}, so the result is
+     * too large if the leg's last part was terminated or has stayed unchanged.
+     */
+    public long estimateShiftS(FeedRevision revision) {
+        if (!revision.hasStartS() && !revision.hasEndS() && !revision.hasDurationS()) {
+            return 0;
+        }
+        LongSummaryStatistics bounds = (ended.isEmpty() ? members : ended)
+                .stream()
+                        .flatMapToLong(part -> LongStream.of(part.getStartS(), part.getEndS()))
+                        .summaryStatistics();
+        boolean changesStart =
+                revision.hasStartS() && members.stream().anyMatch(member -> member.getStartS() == intent.getStartS());
+        boolean changesEnd = bounds.getMax() >= intent.getEndS()
+                || members.stream().anyMatch(member -> member.getEndS() == intent.getEndS());
+        long oldEndS = ended.isEmpty() ? bounds.getMin() : bounds.getMax();
+        return ExtraTimes.computeShiftS(
+                changesStart ? intent.getStartS() - bounds.getMin() : 0,
+                changesEnd ? intent.getEndS() - oldEndS - revision.getExtendS() : 0);
     }
 
     /**

@@ -81,6 +81,18 @@ public record NamedPart(Reservation named, Reservation present, long startS, lon
                         .anyMatch(holder -> ExtraTimes.mayBeInOverflow(holder, named));
     }
 
+    /**
+     * Returns whether the undelivered time of this part is that of {@code named}, moved by {@code shiftS}. Its end may have been cut, and
+     * so may its start if {@code present} records that.
+     */
+    public boolean matchesShift(FeedState feed, long shiftS, long nowS) {
+        long minStartS = Math.max(nowS, feed.getIntent().getStartS());
+        long expectedStartS = Math.max(minStartS, named.getStartS() + shiftS);
+        long actualStartS = Math.max(minStartS, startS);
+        return endS <= named.getEndS() + shiftS
+                && (present.hasExtraTimes() ? actualStartS >= expectedStartS : actualStartS == expectedStartS);
+    }
+
     boolean isExtraTime() {
         return isExtraTime(named);
     }
