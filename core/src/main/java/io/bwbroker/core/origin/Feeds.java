@@ -343,6 +343,9 @@ final class Feeds {
                 editor.applyChange(change.toBuilder().setIntent(intent).build(), group.getGroupId(), arrivalMs);
             }
         }
+        if (!recovered) {
+            members.forEach(member -> keepConcurrentRelease(editorsByFeedId.get(member.getFeedId()), member));
+        }
         boolean reroute = !members.isEmpty() && members.getFirst().getRequest().getReroute();
         editorsByFeedId.forEach((feedId, editor) -> {
             if (!recovered) {
@@ -364,6 +367,20 @@ final class Feeds {
             log.append(record);
         });
         return releasing;
+    }
+
+    /** The release of a primary's only reservation leaves the interval unchanged, since it does not know of the decided {@code member}. */
+    private void keepConcurrentRelease(@Nullable FeedEditor editor, Reservation member) {
+        if (editor == null || member.getRequest().hasReplaces() || !editor.lacksTimeBefore(member)) {
+            return;
+        }
+        Reservation first = findReservation(member.getCustomer(), member.getFeedId());
+        while (first != null && !first.getReplacedBy().isEmpty()) {
+            first = findReservation(member.getCustomer(), first.getReplacedBy());
+        }
+        if (first != null) {
+            editor.keepConcurrentRelease(first, member);
+        }
     }
 
     /** Records, for the refund of {@code requestId}, that its release has bought {@code remainders} and released {@code releasedIds}. */

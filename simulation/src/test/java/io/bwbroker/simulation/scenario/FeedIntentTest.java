@@ -68,6 +68,69 @@ class FeedIntentTest {
     }
 
     @Test
+    void releaseOfExtraTimeDuringAFurtherExtensionKeepsTheMatch() {
+        feeds.reserve("feed", createRequest());
+        feeds.extend("extra", "feed");
+
+        releaseDuringExtension("extra");
+
+        assertInterval(START_S, END_S + 2_400);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void releaseOfTheMatchSurvivesAnExtensionThatIsCommitting(boolean isRevision) {
+        feeds.reserve("feed", createRequest());
+
+        if (isRevision) {
+            releaseDuringRevision("feed", FeedRevision.newBuilder().setExtendS(600));
+        } else {
+            releaseDuringExtension("feed");
+        }
+
+        assertInterval(END_S, END_S + 600);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"feed", "second"})
+    void releaseOfExtraTimeKeepsTheTimeOfATerminatedPartBesideIt(String terminatedId) {
+        feeds.reserve("feed", createRequest().setPath(createPath("a")));
+        feeds.extend("first", "feed");
+        feeds.extend("second", "feed");
+        feeds.terminateReservation("a", terminatedId);
+
+        scenario.release("first");
+
+        assertInterval(START_S, END_S + 3_600);
+    }
+
+    /** feed-50: the interval should end with {@code first}. */
+    @Test
+    void expectedFailureReleaseOfTheLastPartDropsATerminatedPartBeforeIt() {
+        feeds.reserve("feed", createRequest().setPath(createPath("a")));
+        feeds.extend("first", "feed");
+        feeds.extend("second", "feed");
+        feeds.terminateReservation("a", "first");
+
+        scenario.release("second");
+
+        assertInterval(START_S, END_S);
+    }
+
+    /** feed-48: the interval should start at the end of {@code extra}. */
+    @Test
+    void expectedFailureIntervalKeepsALaterPartThatIsReleasedDuringAnExtension() {
+        feeds.reserve("feed", createRequest());
+        feeds.extend("extra", "feed");
+        scenario.release("feed");
+        scenario.runForMs(2_000);
+
+        releaseDuringRevision("extra", FeedRevision.newBuilder().setExtendS(600));
+
+        assertInterval(END_S, END_S + 2_400);
+    }
+
+    @Test
     void releaseOfAllThatRemainsOfABackupRemovesIt() {
         feeds.reserve("feed", createRequest().clearStartS().setDurationS(10));
         feeds.revise(FeedRevision.newBuilder().setBackup(true));
@@ -232,6 +295,16 @@ class FeedIntentTest {
         assertThat(scenario.release(requestId).getValue().getPhase()).isEqualTo(Reservation.Phase.RELEASED);
         scenario.dropTypes();
         assertThat(feeds.awaitReply(call).getValue().getFeedsCount()).isOne();
+    }
+
+    private void releaseDuringExtension(String requestId) {
+        scenario.dropTypes(Signal.Type.COMMITTED);
+        ClientCall<Reservation> call = scenario.reserve(
+                "slow",
+                ReservationRequest.newBuilder().setExtendedRequestId("feed").setDurationS(600));
+        assertThat(scenario.release(requestId).getValue().getPhase()).isEqualTo(Reservation.Phase.RELEASED);
+        scenario.dropTypes();
+        assertThat(feeds.awaitReply(call).getValue().getPhase()).isEqualTo(Reservation.Phase.CONFIRMED);
     }
 
     private void deleteFeed() {

@@ -257,6 +257,24 @@ public final class FeedEditor {
         return this;
     }
 
+    /** Returns whether {@code member} is extra time with which the booked primary starts, although the interval starts earlier. */
+    public boolean lacksTimeBefore(Reservation member) {
+        return Reservations.isPrimary(member)
+                && intent.getStartS() < member.getStartS()
+                && NamedPart.isExtraTime(member)
+                && getLegState("").listBooked().stream().allMatch(other -> other.getStartS() >= member.getStartS());
+    }
+
+    /** Applies the release of the feed's {@code first} part again, if the customer has released it during the commit of {@code extension}. */
+    public void keepConcurrentRelease(Reservation first, Reservation extension) {
+        if (!Reservations.isUnreleased(first)
+                && !Reservations.isTerminated(first)
+                && !Reservations.isSettled(first)
+                && first.getReleasedAtS() >= extension.getArrivalMs() / 1000) {
+            shrinkInterval(first, getLegState("").listBooked());
+        }
+    }
+
     /** Moves the extra time that the ended reservations have listed to those that carry it. It follows all other changes. */
     public FeedEditor keepExtraTimes(long nowS) {
         if (!feed.getReleased() && !feed.getDeleted()) {
@@ -437,9 +455,20 @@ public final class FeedEditor {
         long startS = run.lowerEndpoint();
         long endS = run.upperEndpoint();
         boolean continues = startS >= intent.getStartS()
-                && startS <= intent.getEndS()
+                && (startS <= intent.getEndS() || followsConcurrentRelease(member, startS))
                 && (member.getRequest().hasExtendedRequestId() || startS <= member.getArrivalMs() / 1000);
         intent.setStartS(continues ? intent.getStartS() : startS).setEndS(endS);
+    }
+
+    /** Returns whether the customer has released the end of the feed, which {@code member} extends, during the commit of {@code member}. */
+    private boolean followsConcurrentRelease(Reservation member, long runStartS) {
+        return member.getRequest().hasExtendedRequestId()
+                && !Reservations.isCommitting(member)
+                && runStartS == member.getStartS()
+                && initialState.feed().getChangedMs() >= member.getArrivalMs()
+                && getLegState(member.getLegId()).listBooked().stream()
+                        .anyMatch(
+                                other -> other.getStartS() < intent.getEndS() && other.getEndS() > intent.getStartS());
     }
 
     /** Removes only the side of the interval that {@code released} has carried, and keeps the time that it has delivered. */
@@ -453,13 +482,17 @@ public final class FeedEditor {
             }
             endS = released.getStartS();
         } else {
-            if (released.getStartS() < remaining.getFirst().getStartS()) {
+            // Undelivered time before released, which no reservation has, was terminated and stays in the feed.
+            if (released.getStartS() < remaining.getFirst().getStartS()
+                    && released.getStartS() <= Math.max(intent.getStartS(), released.getReleasedAtS())) {
                 intent.setStartS(
                         Math.max(intent.getStartS(), remaining.getFirst().getStartS()));
             }
             endS = remaining.stream().mapToLong(Reservation::getEndS).max().orElseThrow();
         }
-        if (released.getEndS() > endS && released.getStartS() < intent.getEndS()) {
+        if (released.getEndS() > endS
+                && released.getStartS() < intent.getEndS()
+                && released.getEndS() >= intent.getEndS()) {
             long deliveredEndS = released.getStartS() < released.getReleasedAtS()
                     ? Math.min(released.getReleasedAtS(), released.getEndS())
                     : endS;
