@@ -166,6 +166,19 @@ class BookingTest(ClusterTestCase):
                 self.assertIn(expected_text, output)
                 self.assertIn("incomplete, because a did not answer", output)
 
+    def test_statement_names_a_carrier_without_sites_that_rejects_the_token(self):
+        manifest_file = self.cluster.directory / "cluster.json"
+        manifest_text = manifest_file.read_text()
+        self.addCleanup(manifest_file.write_text, manifest_text)
+        manifest = json.loads(manifest_text)
+        tokens = next(domain for domain in manifest["domains"] if domain["id"] == "a")["customer_tokens"]
+        tokens["jelvane"] = "revoked"
+        manifest_file.write_text(json.dumps(manifest))
+        self.assertIn("incomplete, because a rejected the customer's token", self.assert_command(2, "statement"))
+        del tokens["jelvane"]
+        manifest_file.write_text(json.dumps(manifest))
+        self.assert_command(0, "statement")
+
     def test_one_directory_holds_those_of_several_carriers(self):
         directory = self.cluster.work_directory / "carriers"
         for domain in (self.domains["b"], self.domains["c"]):

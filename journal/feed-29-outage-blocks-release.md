@@ -21,4 +21,8 @@ working route had capacity. `Admitter` now ignores a sibling's replaced load if 
 there still gave 503. The origin now marks the replaced reservation as `split` in the context. The owner then lets a hold with the same end and bandwidth, and no earlier
 start, share its load. An owner or transit carrier that runs an earlier release drops the mark, so the call still gets 503 there.
 
+**What stays open.** That 503 beside an earlier release. The old carrier's admission cannot be changed. The origin could let the later part carry `replaces` instead,
+but then the earlier part is the new feed, and the old owner refuses any hold during an outage anyway. That was not tried.
+`known-bugs/upgrade/old_carrier_blocks_release_in_outage.py` is expected to fail.
+
 **Test.** `OutageReplacementTest`, with `releaseThatSplitsAReservationKeepsTheOutageOfItsLaterPart` for the split.

@@ -19,8 +19,6 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 | Feeds | `reroute_percent` on an `extends` overwrites the feed's value. A primary that is released and bought again loses its `path`. With three legs on two routes, revisions get `no_route` once the primary is terminated. |
 | Feeds | A reroute that times out behind stalled holds may store a refusal in each pass. After an upgrade, a new revision once gave the `DELETE` of an old, released extension a false 400. |
 | Guards | 80 parallel readers of a large feed get most of that customer's `DELETE`s shed, since both share one queue. A neighbour can add stored refusals without a bound. |
-| Commands | The statuses `Postponed TBC` and `Postponed until May` are booked. The headings `KO Z` and `KO Zulu` use `--timezone`. A number format's `Z` or `+0200` is ignored unless it is the last text. |
-| Commands | A carrier without sites that rejects the customer's token counts as silent, so `statement` would always exit with 2. `extend` after a feed's end skips the check for a released primary. |
 | Console | Release all does not warn of a pending feed. Repeat in a second tab may race with its quote, and report "Nothing was bought". |
 | Operations | `reconcile` does not check whether a side is recovering. An interrupted `token revoke` may leave the token in `cluster.json`. |
 | Checks | `history_check.py` of the original reproductions reported a few violations of B2, S14, M13, F20 and D5 around rollbacks and write-offs, which were not traced. Several of its other rules are outdated. |

@@ -132,6 +132,16 @@ public final class FederationClient implements AutoCloseable {
                 .toList();
     }
 
+    /** Returns the error with which {@code domain}, which has no known site, has rejected the question whether it is an origin. */
+    public synchronized Optional<RejectedException> findProbeRejection(String domain) {
+        CompletableFuture<Boolean> probe = probesByDomain.get(domain);
+        return probe != null
+                        && probe.state() == Future.State.FAILED
+                        && probe.exceptionNow() instanceof RejectedException rejection
+                ? Optional.of(rejection)
+                : Optional.empty();
+    }
+
     /** Runs {@code call} for all origins concurrently and returns the results by origin. It fails if one fails. */
     public <T> SortedMap<String, T> callAllOrigins(Function<BrokerClient, T> call) {
         return tryAllOrigins(call).requireAll();

@@ -3,15 +3,38 @@ package io.bwbroker.cli.booking;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.Feed;
 import io.bwbroker.client.Reservation;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The booked reservations of the primary or the backup of {@code feed}, which can differ from what the feed is meant to be. */
 public record BookedLeg(Feed feed, boolean backup, List<Reservation> parts) {
     public static BookedLeg of(Feed feed, boolean backup) {
         return new BookedLeg(feed, backup, Lookups.listBookedParts(feed, backup));
+    }
+
+    /** As {@link #of}, with the parts that {@code origin} has delivered and then released for the credit of an outage. */
+    public static BookedLeg fetchWithDeliveredParts(BrokerClient origin, Feed feed, boolean backup) {
+        BookedLeg leg = of(feed, backup);
+        RangeSet<Instant> bookedTime = TreeRangeSet.create();
+        leg.parts.forEach(part -> bookedTime.add(Range.closedOpen(part.start(), part.end())));
+        if (feed.isReleased()
+                || feed.state().equals("scheduled")
+                || bookedTime.encloses(Range.closedOpen(feed.start(), feed.end()))) {
+            return leg;
+        }
+        Stream<Reservation> delivered = ReleaseHistory.fetchReleasedParts(origin, feed, leg.getRole()).stream()
+                .filter(ReleaseHistory::isDelivered);
+        return new BookedLeg(
+                feed,
+                backup,
+                Stream.concat(leg.parts.stream(), delivered)
+                        .sorted(Comparator.comparing(Reservation::start))
+                        .toList());
     }
 
     public String getRole() {
@@ -47,7 +70,7 @@ public record BookedLeg(Feed feed, boolean backup, List<Reservation> parts) {
     /** Returns the part that carries the feed now or next. There must be one. */
     public Reservation getCurrentPart() {
         return parts.stream()
-                .filter(part -> !"ended".equals(part.state()))
+                .filter(part -> part.isBooked() && !"ended".equals(part.state()))
                 .findFirst()
                 .orElse(parts.getLast());
     }

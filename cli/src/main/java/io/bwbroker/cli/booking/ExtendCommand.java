@@ -74,7 +74,7 @@ public final class ExtendCommand extends CustomerCommand {
             Extensions extensions = extensionsByOrigin.computeIfAbsent(
                     feed.origin(), _ -> new Extensions(new TreeSet<>(), new TreeMap<>(), new ArrayList<>()));
             BrokerClient origin = federation.getClient(feed.origin());
-            String backupExtensionId = feed.feedId() + RowFeeds.BACKUP_SUFFIX + ":" + name;
+            String backupExtensionId = createBackupExtensionId(feed);
             Optional<Reservation> earlier = findExtension(origin, backupExtensionId)
                     .filter(extension -> extension.outcome() != Reservation.Outcome.PENDING)
                     .filter(_ -> origin.getRevision(feed.feedId(), name).isEmpty()
@@ -155,9 +155,10 @@ public final class ExtendCommand extends CustomerCommand {
     private boolean hasCancelledPrimary(FederationClient federation, Feed feed) {
         BrokerClient origin = federation.getClient(feed.origin());
         ReleaseHistory history = historiesByOrigin.computeIfAbsent(feed.origin(), _ -> new ReleaseHistory(origin));
-        if (!Lookups.isUnfinished(feed)
-                || !(history.hasCancelledGap(feed) || history.hasLoneEarlierBackup(feed))
-                || origin.getRevision(feed.feedId(), name).isPresent()) {
+        boolean hasCancelledTime = Lookups.isUnfinished(feed)
+                ? history.hasCancelledGap(feed) || history.hasLoneEarlierBackup(feed)
+                : !feed.isReleased() && feed.backup() && history.hasCancelledEnd(feed);
+        if (!hasCancelledTime || origin.getRevision(feed.feedId(), name).isPresent()) {
             return false;
         }
         if (RowFeeds.hasPrimary(feed) || Lookups.listBookedParts(feed, true).isEmpty()) {
@@ -170,9 +171,19 @@ public final class ExtendCommand extends CustomerCommand {
 
     /** A sync carries extra time over when it books a row's feed at another origin, or again after a termination. */
     private boolean hasInheritedExtension(FederationClient federation, Feed feed) {
-        return RowFeeds.fetchPredecessors(federation, feed).stream()
-                .flatMap(earlier -> federation.getClient(earlier.origin()).getRevision(earlier.feedId(), name).stream())
-                .anyMatch(revision -> revision.outcome() == Reservation.Outcome.CONFIRMED);
+        return RowFeeds.fetchPredecessors(federation, feed).stream().anyMatch(earlier -> {
+            BrokerClient origin = federation.getClient(earlier.origin());
+            return origin.getRevision(earlier.feedId(), name)
+                            .filter(revision -> revision.outcome() == Reservation.Outcome.CONFIRMED)
+                            .isPresent()
+                    || findExtension(origin, createBackupExtensionId(earlier))
+                            .filter(Reservation::isConfirmed)
+                            .isPresent();
+        });
+    }
+
+    private String createBackupExtensionId(Feed feed) {
+        return feed.feedId() + RowFeeds.BACKUP_SUFFIX + ":" + name;
     }
 
     private static Feed requireFeed(BrokerClient origin, String id) {

@@ -24,6 +24,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -151,7 +152,7 @@ public final class ReleaseCommand extends CustomerCommand {
     }
 
     /**
-     * Returns whether the leg of {@code extension} has exactly its row's times, although the origin may still count some as extra time.
+     * Returns whether the leg of {@code extension} has exactly its row's times, apart from moves, although the origin may still count some as extra time.
      * After the origin's own release of extra time, a repetition has no effect.
      */
     private static boolean isIncludedInRow(BrokerClient origin, Reservation extension) {
@@ -160,8 +161,17 @@ public final class ReleaseCommand extends CustomerCommand {
         return !parts.isEmpty()
                 && !feed.changedBy().matches("release-\\d+")
                 && RowLabel.parseLabel(feed.mergeLabels()).stream()
-                        .anyMatch(label -> label.start().equals(feed.start())
-                                && label.end().equals(parts.getLast().end()));
+                        .flatMap(label -> Stream.concat(
+                                        Stream.of(Shift.ZERO),
+                                        Stream.ofNullable(label.baseline()).map(Shift.of(feed)::minus))
+                                .flatMap(shift ->
+                                        label
+                                                .computeExtraTime(
+                                                        feed.start(),
+                                                        parts.getLast().end(),
+                                                        shift)
+                                                .stream()))
+                        .anyMatch(Duration::isZero);
     }
 
     /** Returns whether a sync has cut one of {@code versions} for a shorter row. The origin then counts too little as extra time. */
@@ -239,7 +249,7 @@ public final class ReleaseCommand extends CustomerCommand {
             targets.stream()
                     .filter(target -> !target.whole())
                     .flatMap(target -> target.origin().getFeed(target.id()).stream())
-                    .filter(Lookups::isUnfinished)
+                    .filter(Lookups::isReleasable)
                     .forEach(feed -> output.println(
                             Formats.escapeControlCharacters("Still booked and charged until you release them too: "
                                     + String.join(

@@ -1,6 +1,7 @@
 package io.bwbroker.cli.booking;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.Feed;
@@ -60,9 +61,12 @@ public final class ReleaseHistory {
 
     /** Returns whether a carrier has terminated the last released reservation of {@code feed} that matches {@code filter}. */
     public boolean isTerminated(Feed feed, Predicate<Reservation> filter) {
-        List<Reservation> released = streamParts(feed)
+        return isLastTerminated(streamParts(feed)
                 .filter(part -> !part.isBooked() && part.replacedBy() == null && filter.test(part))
-                .toList();
+                .toList());
+    }
+
+    private boolean isLastTerminated(List<Reservation> released) {
         Instant lastTime = released.stream()
                 .map(Reservation::releasedAt)
                 .filter(Objects::nonNull)
@@ -108,9 +112,45 @@ public final class ReleaseHistory {
                 .anyMatch(Cause.CUSTOMER::equals);
     }
 
+    /** Returns whether the primary stops before the end of {@code feed} because of its customer's release, also one of a part that has ended. */
+    public boolean hasCancelledEnd(Feed feed) {
+        Instant coveredEnd = BookedLeg.fetchWithDeliveredParts(origin, feed, false).parts().stream()
+                .map(Reservation::end)
+                .reduce(feed.start(), Comparators::max);
+        if (!coveredEnd.isBefore(feed.end())) {
+            return false;
+        }
+        List<Reservation> released = fetchReleasedParts(origin, feed, "primary").stream()
+                .filter(part -> part.end().isAfter(coveredEnd) && !isDelivered(part))
+                .toList();
+        return !released.isEmpty() && !isLastTerminated(released);
+    }
+
+    /** Returns the reservations with {@code role} in the interval of {@code feed} that were released without a replacement. */
+    static List<Reservation> fetchReleasedParts(BrokerClient origin, Feed feed, String role) {
+        Map<String, Reservation> partsById = new HashMap<>();
+        Stream.concat(
+                        feed.reservations().stream(),
+                        origin.list(new ReservationFilter(null, "released", null, null, feed.start(), feed.end())))
+                .filter(part -> part.feedId().equals(feed.feedId())
+                        && role.equals(part.role())
+                        && !part.isBooked()
+                        && part.replacedBy() == null)
+                .forEach(part -> partsById.put(part.requestId(), part));
+        return List.copyOf(partsById.values());
+    }
+
+    /** Returns whether {@code released} has run to its end, at which its origin releases it for the credit of an outage. */
+    static boolean isDelivered(Reservation released) {
+        return !released.disruptions().isEmpty()
+                && !hasTermination(released)
+                && !Objects.requireNonNullElseGet(released.releasedAt(), Instant::now)
+                        .isBefore(released.end());
+    }
+
     /** Returns, for each released reservation in a gap of {@code leg}, the cause of the last release of its time. */
     public Stream<Cause> streamGapCauses(BookedLeg leg) {
-        return streamParts(leg.feed())
+        List<Cause> causes = streamParts(leg.feed())
                 .filter(part -> !part.isBooked() && part.replacedBy() == null && leg.isMissing(part))
                 .map(part -> isTerminated(
                                 leg.feed(),
@@ -118,7 +158,12 @@ public final class ReleaseHistory {
                                         && other.start().isBefore(part.end())
                                         && other.end().isAfter(part.start()))
                         ? Cause.TERMINATION
-                        : Cause.CUSTOMER);
+                        : Cause.CUSTOMER)
+                .toList();
+        // Extra time that only the backup carries continues the gap of a released primary that has ended.
+        return causes.isEmpty() && !leg.backup() && hasCancelledEnd(leg.feed())
+                ? Stream.of(Cause.CUSTOMER)
+                : causes.stream();
     }
 
     /** Returns the sum of the customer's {@code replaces} of the primary since the row was applied. An origin counts only revisions. */

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import io.bwbroker.cli.support.text.Labels;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -104,5 +105,11 @@ public record RowLabel(
                         String.join(",", new TreeSet<>(hashes)),
                         baseline == null ? "" : ",@" + baseline.startS() + ":" + baseline.movedS(),
                         trailer.isEmpty() ? "" : ",!" + trailer);
+    }
+
+    /** Returns by how much {@code presentEnd} exceeds the row's end after {@code shift}, or nothing unless {@code shift} accounts for {@code presentStart}. */
+    public Optional<Duration> computeExtraTime(Instant presentStart, Instant presentEnd, Shift shift) {
+        return Optional.of(Duration.between(end.plusSeconds(shift.movedS()), presentEnd))
+                .filter(_ -> start.plusSeconds(shift.startS()).equals(presentStart));
     }
 }

@@ -166,8 +166,7 @@ record AppliedRow(RowLabel label) {
 
     /** Returns nothing unless {@code shift} accounts for the start of {@code feed}. */
     private Optional<Duration> computeExtraTime(Feed feed, Shift shift) {
-        return Optional.of(Duration.between(label.end().plusSeconds(shift.movedS()), feed.end()))
-                .filter(_ -> label.start().plusSeconds(shift.startS()).equals(feed.start()));
+        return label.computeExtraTime(feed.start(), feed.end(), shift);
     }
 
     /** An earlier release has counted no moves. The estimate then holds only if the feed's purchases confirm it. */

@@ -281,9 +281,9 @@ final class BatchSender {
                 feed = origin.getFeed(feedId).orElseThrow();
             }
             if (feed != null) {
-                results.addAll(BookingResult.listResults(row, feed));
+                results.addAll(BookingResult.listResults(row, feed, origin));
             } else if (group.refusedFeedId() == null || feedId.equals(group.refusedFeedId())) {
-                results.addAll(BookingResult.listRefused(step, group.refusal()));
+                results.addAll(BookingResult.listRefused(step, group.refusal(), origin));
             } else {
                 results.addAll(BookingResult.listFailures(row, Outcome.SKIPPED, group.refusedFeedId() + " is refused"));
             }

@@ -96,7 +96,7 @@ record BookingResult(
     }
 
     /** Returns the results of a refused revision. If it needed only a backup, the primary is still booked as the row says. */
-    static List<BookingResult> listRefused(BookingPlan.Step step, @Nullable Refusal refusal) {
+    static List<BookingResult> listRefused(BookingPlan.Step step, @Nullable Refusal refusal, BrokerClient origin) {
         Feed feed = Objects.requireNonNull(step.feed());
         ScheduleRow row = step.target();
         BookedLeg primary = BookedLeg.of(feed, false);
@@ -105,7 +105,7 @@ record BookingResult(
                 && primary.findGaps().isEmpty()
                 && !primary.isLeftBehind();
         var refused = new BookingResult(row, backup, Outcome.REFUSED, null, List.of(), List.of(), 0, refusal, null);
-        return backup ? List.of(of(row, false, feed), refused) : List.of(refused);
+        return backup ? List.of(of(row, false, feed, origin), refused) : List.of(refused);
     }
 
     /** Returns this result of a new primary, and that of its backup, which only a successful primary gets. */
@@ -127,22 +127,22 @@ record BookingResult(
     }
 
     /** Returns the results of the primary and of any backup of {@code feed}, each with the price of all its reservations. */
-    static List<BookingResult> listResults(ScheduleRow row, Feed feed) {
-        return listRoles(feed.backup(), backup -> of(row, backup, feed));
+    static List<BookingResult> listResults(ScheduleRow row, Feed feed, BrokerClient origin) {
+        return listRoles(feed.backup(), backup -> of(row, backup, feed, origin));
     }
 
     /** As {@link #listResults}, but a leg with any gap is {@code released}, with {@code error}. */
-    static List<BookingResult> listUnrepairedResults(ScheduleRow row, Feed feed, String error) {
+    static List<BookingResult> listUnrepairedResults(ScheduleRow row, Feed feed, BrokerClient origin, String error) {
         return listRoles(
                 feed.backup(),
                 backup -> BookedLeg.of(feed, backup).findGaps().isEmpty()
-                        ? of(row, backup, feed)
+                        ? of(row, backup, feed, origin)
                         : of(row, backup, Outcome.RELEASED, error));
     }
 
     /** A leg is confirmed, with the values that are booked, if it covers the remaining time of {@code feed} or of the file's {@code row}. */
-    static BookingResult of(ScheduleRow row, boolean backup, Feed feed) {
-        BookedLeg leg = BookedLeg.of(feed, backup);
+    static BookingResult of(ScheduleRow row, boolean backup, Feed feed, BrokerClient origin) {
+        BookedLeg leg = BookedLeg.fetchWithDeliveredParts(origin, feed, backup);
         String name = "the " + leg.getRole() + " of " + feed.feedId();
         if (leg.parts().isEmpty()) {
             return of(row, backup, Outcome.RELEASED, name + " was released");

@@ -137,7 +137,7 @@ final class PlanPreview {
                             .filter(part -> "backup".equals(part.role()) == backup)
                             .toList();
                     return parts.isEmpty()
-                            ? BookingResult.of(step.row(), backup, feed)
+                            ? BookingResult.of(step.row(), backup, feed, federation.getClient(feed.origin()))
                             : BookingResult.of(row, backup, parts);
                 });
     }

@@ -168,7 +168,8 @@ final class RowComparison {
         boolean edited = applied.isEdited(row, ScheduleRow.SERVICE_COLUMNS);
         // Another schedule may have used the ID for something else.
         if ((!edited || findOwner(feed).equals(schedule.name()))
-                && getHistory(feed).isTerminated(feed, _ -> true)) {
+                && getHistory(feed).isTerminated(feed, _ -> true)
+                && (edited || !feed.backup() || !getHistory(feed).hasCancelledEnd(feed))) {
             ScheduleRow target = mergeRow(row, feed, applied);
             if (target == null) {
                 return rejectAmbiguousRow(row, feed);
@@ -241,7 +242,7 @@ final class RowComparison {
                 skipMissedTime(base.equals(feed) ? merged : merged.withSites(row.source(), merged.destination()), feed);
         if (!Lookups.isUnfinished(feed)) {
             return target.hasSameService(current)
-                    ? reportResults(row, BookingResult.listResults(row, feed))
+                    ? compareEndedLabels(row, feed, applied, target.labels())
                     : rejectRow(
                             row, Outcome.CHANGED, feed.feedId() + " has ended and cannot change; use a new request_id");
         }
@@ -294,7 +295,11 @@ final class RowComparison {
                 && target.hasSameValues(current)
                 && backupTarget.hasSameService(target.withBackupValues(feed));
         if (unchanged && repair == Repair.BLOCKED) {
-            return new Decision(row, null, BookingResult.listUnrepairedResults(row, feed, blockedMessage), otherFeeds);
+            return new Decision(
+                    row,
+                    null,
+                    BookingResult.listUnrepairedResults(row, feed, federation.getClient(feed.origin()), blockedMessage),
+                    otherFeeds);
         }
         if (target.countLabels() > LabelColumns.MAX_COUNT && (repairs || !unchanged)) {
             return rejectLabels(row, feed);
@@ -302,8 +307,20 @@ final class RowComparison {
         return unchanged
                         && !repairs
                         && (target.countLabels() > LabelColumns.MAX_COUNT || !isLabelOutdated(feed, applied))
-                ? new Decision(row, null, BookingResult.listResults(row, feed), otherFeeds)
+                ? new Decision(row, null, listResults(row, feed, feed), otherFeeds)
                 : planRevision(row, target, feed, base, repairs, otherFeeds);
+    }
+
+    /** Statements group by the present labels, so an edit of those still applies to the ended {@code feed}. */
+    private Decision compareEndedLabels(ScheduleRow row, Feed feed, AppliedRow applied, Map<String, String> labels) {
+        ScheduleRow current = ScheduleRow.of(row.number(), row.requestId(), feed);
+        ScheduleRow target = current.withLabels(labels);
+        if (target.hasSameValues(current) || !applied.isEdited(row, List.of("labels"))) {
+            return reportResults(row, listResults(row, feed, feed));
+        }
+        return target.countLabels() > LabelColumns.MAX_COUNT
+                ? rejectLabels(row, feed)
+                : planRevision(row, target, feed, feed, false, List.of());
     }
 
     /** Returns the feed from which a sync has begun to move the row to {@code feed}. It can have changed since, and counts until {@code feed} is changed elsewhere. */
@@ -348,7 +365,7 @@ final class RowComparison {
                 : new Decision(
                         row,
                         planRevision(row, target, feed, feed, false, List.of()).step(),
-                        List.of(BookingResult.of(row, true, backupFeed)),
+                        List.of(BookingResult.of(row, true, backupFeed, federation.getClient(feed.origin()))),
                         List.of());
     }
 
@@ -494,9 +511,11 @@ final class RowComparison {
         return feed.mergeLabels().getOrDefault(Labels.SCHEDULE, schedule.name());
     }
 
-    private static List<BookingResult> listResults(ScheduleRow row, Feed feed, Feed backupFeed) {
+    private List<BookingResult> listResults(ScheduleRow row, Feed feed, Feed backupFeed) {
         return BookingResult.listRoles(
-                backupFeed.backup(), backup -> BookingResult.of(row, backup, backup ? backupFeed : feed));
+                backupFeed.backup(),
+                backup ->
+                        BookingResult.of(row, backup, backup ? backupFeed : feed, federation.getClient(feed.origin())));
     }
 
     private static Decision reportResults(ScheduleRow row, List<BookingResult> results) {

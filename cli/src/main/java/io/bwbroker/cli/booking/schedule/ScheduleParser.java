@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 /** Turns the rows of a table into feeds, and reports every error that can be found without the brokers. */
 final class ScheduleParser {
     private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)(grand |sub-?)?totals?:?");
-    private static final Pattern CANCELLED_STATUS = Pattern.compile("(?is)cancell?ed\\b.*|postponed( *[^\\w ].*)?");
+
+    /** Only "postponed from" shows that the row has the new date. */
+    private static final Pattern CANCELLED_STATUS =
+            Pattern.compile("(?is)((match|game|fixture|event|feed) +)?(cancell?ed|postponed(?! +from\\b))\\b.*");
 
     /** Matches the label names that a reader would take for an instruction. As labels, they would have no effect. */
     private static final Pattern OPTION_NAME = Pattern.compile(

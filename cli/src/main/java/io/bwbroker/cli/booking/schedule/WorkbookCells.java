@@ -37,7 +37,7 @@ final class WorkbookCells {
     private static final Pattern ZONELESS_SUFFIX =
             Pattern.compile("\\(?(HRS?|HOURS|UHR|MINS?|LT|LOCAL|KO|FT|START|END|LIVE|TB[ACD])\\)?");
 
-    /** Matches a zone in words. Only UK is resolved; the others are errors. */
+    /** Matches a zone in words. UK, UTC, GMT and Zulu are resolved; the others are errors. */
     private static final Pattern ZONE_NAME = Pattern.compile(
             "(?i)\\b(?:UK|UTC|GMT|Eastern|Central|Mountain|Pacific|Zulu)\\b(?:/\\w+)?|\\b(?!(?:local|start|end|air|kick|off|KO|match|venue|full|half)\\b)[a-z]+ time\\b");
 
@@ -170,7 +170,8 @@ final class WorkbookCells {
 
     /** Returns the part of a format's {@code literal} that names a zone or may, or null. */
     private static @Nullable String findZone(String literal, boolean last) {
-        if (last && ZONE_SUFFIX.matcher(literal).matches()) {
+        if ((last || literal.matches("[+-]\\d\\d"))
+                && ZONE_SUFFIX.matcher(literal).matches()) {
             return ZONELESS_SUFFIX.matcher(literal).matches() ? null : literal;
         }
         String zone = Zones.findZoneInHeading(literal);
@@ -181,8 +182,9 @@ final class WorkbookCells {
         if (name.find()) {
             return name.group();
         }
-        // Two letters in lower case are more likely a word, such as the French "et".
-        return Zones.findAbbreviationInHeading(literal.length() > 2 ? literal.toUpperCase(Locale.ROOT) : literal);
+        // Up to two letters in lower case are more likely a word, such as the French "et" or the Polish "z".
+        return Zones.findAbbreviationInHeading(
+                literal.length() > 2 ? literal.replaceAll("\\bz\\b", "").toUpperCase(Locale.ROOT) : literal);
     }
 
     /** The strict dialect stores times as ISO 8601 text, and a time of day without a date or with one in 1899. */

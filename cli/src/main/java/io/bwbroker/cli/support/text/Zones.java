@@ -23,7 +23,7 @@ public final class Zones {
             + "|(?!ON|MON|TUE|WED|THU|FRI|SAT|SUN|JAN|FEB|MAR|APR|MAY|JUN|JUL|AUG|SEP|OCT|NOV|DEC)[A-Z]{1,5}";
 
     private static final Pattern OFFSET =
-            Pattern.compile("Z|UTC|GMT|(?:UTC|GMT)? ?([+-])(\\d\\d?)(?::?([0-5]\\d))?", Pattern.CASE_INSENSITIVE);
+            Pattern.compile("Z|ZULU|UTC|GMT|(?:UTC|GMT)? ?([+-])(\\d\\d?)(?::?([0-5]\\d))?", Pattern.CASE_INSENSITIVE);
     private static final DateTimeFormatter ABBREVIATION = DateTimeFormatter.ofPattern("z", Locale.US);
     /** These follow daylight saving. */
     private static final Map<String, String> GENERIC_ZONES = Map.of(
@@ -49,10 +49,11 @@ public final class Zones {
     private static final Pattern FIXED_ABBREVIATION = Pattern.compile("SAST|GST|(?:SG|HK|BR|PK|MY|PH|TR|WA)T|WIB");
 
     private static final Pattern HEADING_ABBREVIATION = Pattern.compile(
-            "(?<![A-Za-z])(?:[ECMP][SD]?T|[WCE]ES?T|[BIJK]ST|A[ECW][SD]T|MES?Z|MSK|(?:NZ|AK|[AHN])[SD]T|"
+            "(?<![A-Za-z])(?:[ECMP][SD]?T|[WCE]ES?T|[BIJK]ST|A[ECW][SD]T|MES?Z|MSK|Z|(?i:ZULU)|(?:NZ|AK|[AHN])[SD]T|"
                     + FIXED_ABBREVIATION + ")(?![A-Za-z.])");
 
-    private static final Pattern HEADING_OFFSET = Pattern.compile("(?<![\\w:])[+-]\\d\\d:\\d\\d");
+    private static final Pattern HEADING_OFFSET =
+            Pattern.compile("(?<![\\w:])[+-](?:\\d\\d:\\d\\d|[01]\\d[034][05](?!\\d))");
 
     private Zones() {}
 

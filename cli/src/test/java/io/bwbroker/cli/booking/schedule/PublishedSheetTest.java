@@ -66,6 +66,8 @@ class PublishedSheetTest {
             start,duration | 2028-02-19 15:00,1 hr 45 mins | 2028-02-19T15:00 | 2028-02-19T16:45
             start,duration | 2028-02-19 15:00,PT2H | 2028-02-19T15:00 | 2028-02-19T17:00
             start,Duration (min) | 2028-02-19 15:00,150 | 2028-02-19T15:00 | 2028-02-19T17:30
+            start,duration,status | 2028-02-19 15:00,2h,Postponed from 5 Feb | 2028-02-19T15:00 | 2028-02-19T17:00
+            Start (Zulu),duration | 2028-07-19 15:00,2h | 2028-07-19T15:00 | 2028-07-19T17:00
             start,Length | 2028-02-19 15:00,2h30 | 2028-02-19T15:00 | 2028-02-19T17:30
             Date,Kick-off,On air*,Off air* | 2028-02-19,15:00,14:00,17:30 | 2028-02-19T14:00 | 2028-02-19T17:30
             start,end | 2028-02-19 16:00 GMT+1,18:00 | 2028-02-19T15:00 | 2028-02-19T17:00
@@ -119,6 +121,9 @@ class PublishedSheetTest {
             start,duration       | 09:00-11:00 19 Feb 2028,2h | it can be a range
             start,Hours,Minutes  | 2028-02-19 15:00,2,30    | is ambiguous beside Hours '2'
             start,duration,status | 2028-02-19 15:00,2h,Cancelled - weather | its status is
+            start,duration,status | 2028-02-19 15:00,2h,Postponed TBC | its status is 'Postponed TBC'
+            start,duration,status | 2028-02-19 15:00,2h,Postponed until May | its status is 'Postponed until May'
+            start,duration,status | 2028-02-19 15:00,2h,Match postponed | its status is 'Match postponed'
             start,duration,status | 2028-02-19 15:00,2h,Cancelled | its status is 'Cancelled'
             start,duration       | 2028-02-19 15:00,3       | has no unit
             start,duration       | 2028-02-19 15:00,90:00   | is ambiguous
@@ -273,6 +278,7 @@ class PublishedSheetTest {
         "KO GMT+3h00, 12",
         "KO US/Eastern, 20",
         "KO +02:00,",
+        "KO +0200,",
         "KO UTC+8 SGT,07",
         "KO SAST GMT+2,13",
         "KO CET,",
@@ -288,6 +294,16 @@ class PublishedSheetTest {
         } else {
             assertThat(rows.getFirst().start()).isEqualTo("2028-02-19T" + expectedHour + ":00:00Z");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"KO Z", "KO Zulu", "KO_ZULU"})
+    void rejectsZuluInASelectedHeadingIfItChangesTheTime(String heading) throws IOException {
+        headingsByColumn = Map.of(Column.START, heading);
+
+        assertThat(parseText(FEED_HEADER + heading + ",hours\nm1,a,b,6,2028-07-19 15:00,2"))
+                .isEmpty();
+        assertThat(errors.listMessages()).singleElement().asString().contains("in its heading can be a time zone");
     }
 
     @ParameterizedTest

@@ -117,6 +117,8 @@ class WorkbookTest {
             _("$"* #,##0_);_("$"* \\(#,##0\\);_("$"* "-"_);_(@_) | 0 | $0
             [Red][$EUR-407]\\ General    | 2.5   | EUR 2.5
             hh:mm" UTC"                  | 0.625 | 15:00:00 UTC
+            hh:mm"Z "dd/mm               | 0.625 | 15:00:00 Z
+            hh:mm" z dnia "dd/mm         | 0.625 | 15:00:00
             hh:mm" Uhr"                  | 0.625 | 15:00:00
             """)
     void readsANumberAsItsFormatShowsIt(String code, String stored, String expected) throws IOException {
@@ -144,6 +146,9 @@ class WorkbookTest {
             UK time | 2028-07-02T14:00:00Z
             local time | 2028-07-02T15:00:00Z
             CEST "dd/mm" | 2028-07-02T13:00:00Z
+            +0200 "dd/mm" | 2028-07-02T13:00:00Z
+            +02 "dd/mm" | 2028-07-02T13:00:00Z
+            +0200 KO | 2028-07-02T13:00:00Z
             Eastern | row 2: start '15:00:00 Eastern'
             Madrid time | row 2: start '15:00:00 Madrid time'
             SAST    | row 2: start '15:00:00 SAST' has the zone abbreviation SAST

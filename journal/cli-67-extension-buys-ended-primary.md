@@ -1,0 +1,13 @@
+# cli-67: `extend` bought a released primary again after its original end
+
+**Found by** a model tester of the clients.
+
+**How it showed.** A second extension during the lone backup's extra time, or a first one after the feed's end, bought a primary for all remaining time.
+
+**Cause.** The fix of [cli-61](cli-61-extension-buys-released-part.md) looked only at released reservations that had not ended, and skipped an ended feed.
+
+**Options.** Listing all released reservations of the customer would slow every command.
+
+**Fix.** If the primary stops before the feed's end, `ReleaseHistory.hasCancelledEnd` lists the released reservations of that feed's interval, and takes the cause of the last release.
+
+**Test.** `SyncIT.keepsTheHistoryOfRowsAfterTheirEnd`.
