@@ -178,6 +178,7 @@ public record DepositRebuilder(Coordinator coordinator) {
         Reservation.Builder result =
                 rebuilt.toBuilder().clearEarlierRefusals().addAllEarlierRefusals(deposited.getEarlierRefusalsList());
         copyLists(deposited, result);
+        result.setTiersPresumed(rebuilt.getTiersPresumed() || deposited.getTiersPresumed());
         if (deposited.hasEffectiveRequest()) {
             result.setEffectiveRequest(deposited.getEffectiveRequest());
         }

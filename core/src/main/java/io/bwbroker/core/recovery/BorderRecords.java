@@ -110,19 +110,33 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                 .build();
     }
 
-    /** Returns the commit and release in {@code deposited}, which this domain has sealed. It has no context, and so depends on no other record. */
-    VerifiedRecord convertIsolatedRelease(AttemptRecord deposited) {
-        Hold hold = deposited.getHold();
-        return addRelease(
-                        LocalAttempt.parseStored(hold.getAttempt(), domainId),
-                        CommitReceipt.newBuilder().setOffer(hold.getOffer()).build(),
+    /** Returns the commit and the release in {@code deposited}, which this domain has sealed. {@code receipt} describes the commit. */
+    VerifiedRecord convertDepositedRelease(AttemptRecord deposited, CommitReceipt receipt) {
+        LocalAttempt local = LocalAttempt.parseStored(deposited.getHold().getAttempt(), domainId);
+        ReleaseReceipt ownRelease = addRelease(
+                        local,
+                        receipt,
                         deposited.getDownstreamOffersList(),
                         deposited.getCommitReceiptsList(),
                         BorderRecord.newBuilder()
                                 .addAllReleaseReceipts(deposited.getReleaseReceiptsList())
                                 .build(),
                         /* fromDownstream= */ false)
-                .withDisruptions(deposited.getDisruptionsList());
+                .ownRelease();
+        return new VerifiedRecord(
+                local,
+                receipt,
+                deposited.getDownstreamOffersList(),
+                deposited.getCommitReceiptsList(),
+                deposited.getCreditPending()
+                        ? List.of(deposited.getReleasedAtS())
+                        : Billing.listReleaseTimesS(deposited),
+                deposited.getExtraCreditsMicrosList(),
+                deposited.getReleaseReceiptsList(),
+                ownRelease.toBuilder()
+                        .setCreditDeferred(deposited.getCreditPending())
+                        .build(),
+                deposited);
     }
 
     ByteString sealCommit(LocalAttempt local, CommitReceipt receipt, List<Offer> downstreamOffers) {
@@ -164,6 +178,7 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
         List<Long> extraCreditsMicros = List.of();
         ReleaseReceipt ownRelease = ReleaseReceipt.getDefaultInstance();
         List<Disruption> claims = List.of();
+        boolean isPresumed = false;
         for (ByteString sealed : releaseReceipts) {
             ReleaseReceipt release = sealer.openRelease(local.key(), sealed);
             if (release.getCreditDeferred() && !timesS.isEmpty()) {
@@ -177,11 +192,13 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                 timesS = new ArrayList<>(release.getReleaseTimesSList());
                 extraCreditsMicros = release.getExtraCreditsMicrosList();
                 claims = release.getClaimedDisruptionsList();
+                isPresumed = release.getReleasePresumed();
             }
         }
         ownRelease = ownRelease.toBuilder()
                 .clearClaimedDisruptions()
                 .addAllClaimedDisruptions(claims)
+                .setReleasePresumed(isPresumed)
                 .build();
         // The downstream domains state their own times and disruptions, as in RELEASED.
         if (fromDownstream
@@ -229,6 +246,7 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                 timesS,
                 extraCreditsMicros,
                 releaseReceipts,
-                ownRelease);
+                ownRelease,
+                /* depositedRelease= */ null);
     }
 }

@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,6 +134,15 @@ final class DeferredRecords {
 
     boolean containsAttempt(LocalAttempt local) {
         return summary.neighbourIds.stream().anyMatch(id -> findRow(createKey(id, local)) != null);
+    }
+
+    /** Returns the deferred records of {@code local}, which does not originate here. The downstream one has more of its receipts, and comes first. */
+    List<VerifiedRecord> listRecords(LocalAttempt local) {
+        return Stream.of(local.getDownstreamDomain(), local.getUpstreamDomain())
+                .filter(this::hasRecordsOf)
+                .flatMap(id -> Stream.ofNullable(findRow(createKey(id, local))))
+                .map(row -> verifyRow(records, row))
+                .toList();
     }
 
     /** Returns whether a reservation of the feed may be deferred. */

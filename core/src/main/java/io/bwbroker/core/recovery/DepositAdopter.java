@@ -53,7 +53,6 @@ record DepositAdopter(
         ReceiptSealer sealer,
         DepositRebuilder rebuilder,
         DepositSender sender,
-        BorderRecords records,
         RecordAdopter adopter) {
 
     /** Returns a position that this domain's history lacks if it has signed {@code last} and lost it, and otherwise the empty one. */
@@ -101,10 +100,7 @@ record DepositAdopter(
 
     private void applyDeposit(long id, Deposit deposit, Consumer<BorderRecord> recordAdopter) {
         deposit.getOutageChangesList().forEach(change -> adoptOutage(id, change));
-        // A released record without a context needs no capacity and no other record, so it has no obstacle.
-        deposit.getIsolatedReleasesList()
-                .forEach(released -> adopter.adoptRecord(
-                        records.convertIsolatedRelease(released), Set.of(), /* standsAlone= */ true));
+        deposit.getIsolatedReleasesList().forEach(released -> adoptIsolatedRelease(id, released));
         Set<ByteString> reservationKeys = new LinkedHashSet<>();
         Set<ByteString> groupKeys = new LinkedHashSet<>();
         for (Group group : deposit.getGroupsList()) {
@@ -140,6 +136,24 @@ record DepositAdopter(
         }
         groupKeys.forEach(rebuilder::adoptGroup);
         adoptLocalRecords(reservationKeys, recordAdopter);
+    }
+
+    /**
+     * A release without a context needs no capacity and no other record. An origin adopts no commit from it, because that may
+     * depend on one that only the written-off neighbour has. It keeps the row for that neighbour's record.
+     */
+    private void adoptIsolatedRelease(long id, AttemptRecord released) {
+        LocalAttempt local = LocalAttempt.parseStored(released.getHold().getAttempt(), state.getDomainId());
+        if (local.isOrigin()) {
+            updateRow(id, local.getAttemptRecordKey(), row -> row.setAttemptRecord(released));
+        }
+        if (!local.isOrigin() || log.findAttemptRecord(local.key()) != null) {
+            CommitReceipt receipt = CommitReceipt.newBuilder()
+                    .setOffer(released.getHold().getOffer())
+                    .build();
+            adopter.adoptRecord(
+                    adopter.records().convertDepositedRelease(released, receipt), Set.of(), /* standsAlone= */ true);
+        }
     }
 
     /** {@code member} proves the decision of its group, and so also of the members within this domain that have no deposited outcome. */

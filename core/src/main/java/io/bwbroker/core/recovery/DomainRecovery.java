@@ -338,9 +338,18 @@ final class DomainRecovery {
     }
 
     private @Nullable Obstacle tryAdoption(VerifiedRecord record) {
-        boolean scansComplete = areScansComplete();
-        return adopter.adoptRecord(
-                record, listUnscannedNeighbours(), scansComplete && !deferred.containsPredecessor(record));
+        return adopter.adoptRecord(record, listUnscannedNeighbours(), standsAlone(record));
+    }
+
+    /** The {@code RELEASE} of {@code local} has arrived, which ends a conflict of its deferred record. The next pass deletes that row. */
+    void adoptForRelease(LocalAttempt local) {
+        for (VerifiedRecord record : deferred.listRecords(local)) {
+            adopter.adoptFreedRecord(record, listUnscannedNeighbours(), standsAlone(record));
+        }
+    }
+
+    private boolean standsAlone(VerifiedRecord record) {
+        return areScansComplete() && !deferred.containsPredecessor(record);
     }
 
     private void discardUnverifiedRecords(String neighbourId, String actor) {

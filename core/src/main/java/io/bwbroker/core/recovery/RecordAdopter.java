@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.model.calendar.LinkCalendar;
+import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Disruptions;
@@ -42,6 +43,7 @@ record RecordAdopter(
         RecoveredReplacements replacements,
         RecoveredGroups groups,
         DelayedEvents events,
+        BorderRecords records,
         NeighbourDirectory neighbours) {
     /**
      * Returns whether {@code record} shows a signal that follows a durable record of this domain, which is gone. A vote
@@ -94,10 +96,35 @@ record RecordAdopter(
      */
     @Nullable
     Obstacle adoptRecord(VerifiedRecord record, Set<String> unscannedNeighbours, boolean standsAlone) {
+        return adoptRecord(record, unscannedNeighbours, standsAlone, /* needsCapacity= */ !record.isReleased());
+    }
+
+    /** As {@link #adoptRecord}, for an attempt whose {@code RELEASE} has arrived. Its allocation is freed in the same entry, and so need not fit. */
+    void adoptFreedRecord(VerifiedRecord record, Set<String> unscannedNeighbours, boolean standsAlone) {
+        log.appendAtomically(() -> {
+            adoptRecord(record, unscannedNeighbours, standsAlone, /* needsCapacity= */ false);
+            AttemptRecord adopted = log.findAttemptRecord(record.local().key());
+            if (adopted != null && adopted.hasHold() && !adopted.hasReleasedAtS() && !adopted.getAllocationFreed()) {
+                log.append(LogRecord.newBuilder()
+                        .setFreedAttemptRecord(adopted.toBuilder().setAllocationFreed(true)));
+            }
+        });
+    }
+
+    private @Nullable Obstacle adoptRecord(
+            VerifiedRecord record, Set<String> unscannedNeighbours, boolean standsAlone, boolean needsCapacity) {
         LocalAttempt local = record.local();
         AttemptRecord existing = log.findAttemptRecord(local.key());
         if (existing != null && !isReleaseMissing(existing, record)) {
             return null;
+        }
+        if (local.isOrigin() && record.depositedRelease() == null) {
+            AttemptRecord deposited =
+                    Deposits.getRow(log::find, local.getAttemptRecordKey()).getAttemptRecord();
+            if (deposited.getReleasePresumed()) {
+                return adoptRecord(
+                        records.convertDepositedRelease(deposited, record.receipt()), unscannedNeighbours, standsAlone);
+            }
         }
         if (existing == null
                 && local.getDomainCount() == 1
@@ -153,7 +180,7 @@ record RecordAdopter(
         }
         AdoptionRecord.Builder adoption = AdoptionRecord.newBuilder();
         if (existing == null) {
-            conflict = addCommit(adoption, record);
+            conflict = addCommit(adoption, record, needsCapacity);
             // Later reservations may have taken the capacity of one that was replaced.
             VerifiedRecord released = conflict != null && adoption.hasHold()
                     ? replacements.findRelease(record, adoption.getHold())
@@ -176,7 +203,7 @@ record RecordAdopter(
                         .addAllCommitReceipts(record.commitReceipts())
                         .build();
         if (record.isReleased()) {
-            ReleaseRecord release = createRelease(attemptRecord, record);
+            ReleaseRecord release = createRelease(addRelease(attemptRecord, record));
             if (attemptRecord.hasReleasedAtS()) {
                 adoption.setCredit(release);
             } else {
@@ -249,7 +276,7 @@ record RecordAdopter(
                         : record.isReleased());
     }
 
-    private @Nullable String addCommit(AdoptionRecord.Builder adoption, VerifiedRecord record) {
+    private @Nullable String addCommit(AdoptionRecord.Builder adoption, VerifiedRecord record, boolean needsCapacity) {
         LocalAttempt local = record.local();
         Hold hold = participant.findHold(local);
         if (hold != null) {
@@ -260,7 +287,7 @@ record RecordAdopter(
             Allocation.Builder allocation = local.createAllocation();
             String conflict = collectOwnLinks(local, allocation);
             // The owner may have removed the link of a reservation that needs no capacity any more.
-            if (conflict != null && !record.isReleased() && allocation.getEndS() > clockGuard.getPastEndS()) {
+            if (conflict != null && needsCapacity && allocation.getEndS() > clockGuard.getPastEndS()) {
                 return conflict;
             }
             hold = replacements.addReplacement(
@@ -278,7 +305,7 @@ record RecordAdopter(
                         .addAllDownstreamOffers(record.downstreamOffers())
                         .addAllReceipts(record.commitReceipts())
                         .setTimeMs(environment.getDomainTimeMs()));
-        return adoption.getReplacesHold() || record.isReleased() ? null : findFullLink(hold.getAllocation());
+        return adoption.getReplacesHold() || !needsCapacity ? null : findFullLink(hold.getAllocation());
     }
 
     private @Nullable String collectOwnLinks(LocalAttempt local, Allocation.Builder allocation) {
@@ -319,7 +346,14 @@ record RecordAdopter(
                 .toList();
     }
 
-    private ReleaseRecord createRelease(AttemptRecord attemptRecord, VerifiedRecord record) {
+    private static AttemptRecord addRelease(AttemptRecord attemptRecord, VerifiedRecord record) {
+        AttemptRecord deposited = record.depositedRelease();
+        if (deposited != null) {
+            return deposited.toBuilder()
+                    .setHold(attemptRecord.getHold())
+                    .setAllocationFreed(attemptRecord.getAllocationFreed())
+                    .build();
+        }
         List<Long> timesS = record.releaseTimesS();
         AttemptRecord released = attemptRecord.toBuilder()
                 .setReleasedAtS(timesS.getFirst())
@@ -347,14 +381,19 @@ record RecordAdopter(
         }
         LocalAttempt local = record.local();
         if (record.isCredited()
-                && released.getDisruptionsList().stream()
-                        .anyMatch(disruption ->
-                                Disruptions.isWriteOff(disruption, local.getDomain(), local.getDownstreamDomain()))) {
+                && (record.ownRelease().getReleasePresumed()
+                        || released.getDisruptionsList().stream()
+                                .anyMatch(disruption -> Disruptions.isWriteOff(
+                                        disruption, local.getDomain(), local.getDownstreamDomain())))) {
             // The neighbour gets the RELEASE when it is connected. A repetition changes nothing.
             released = released.toBuilder().setReleasePresumed(true).build();
         }
+        return released;
+    }
+
+    private ReleaseRecord createRelease(AttemptRecord released) {
         ReleaseRecord.Builder release = ReleaseRecord.newBuilder().setAttemptRecord(released);
-        if (record.isCredited()) {
+        if (!released.getCreditPending()) {
             release.setCredit(Billing.createCredit(
                     state.getHeader().getCreditCount() + 1, released, environment.getDomainTimeMs()));
         }

@@ -109,7 +109,8 @@ final class RecoveredReplacements {
                 ReleaseReceipt.newBuilder()
                         .addAllDisruptions(credited.getDisruptionsList())
                         .setReplacedBy(waiting.local().attempt().getRequestId())
-                        .build());
+                        .build(),
+                /* depositedRelease= */ null);
     }
 
     /** Upstream lacks this domain's commit receipt, so its record has the proof that its {@code HOLD} had. */

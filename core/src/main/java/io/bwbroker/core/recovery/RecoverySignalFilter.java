@@ -76,12 +76,20 @@ final class RecoverySignalFilter implements SignalFilter {
             case INQUIRE -> local.isOrigin() && !active && interceptPresumption(local);
             case RECOVER -> !local.isOrigin() && !active && interceptPresumption(local);
             case HELD, REFUSED -> !active && interceptVote(local, signal.toMessage());
-            // The scan may bring the time at which the lost state has released, or a replacement that adds to the
-            // credit.
-            case RELEASE ->
-                recovery.getPhase() == RecoveryPhase.COLLECTING || recovery.awaitsFirstScan(local.getUpstreamDomain());
+            case RELEASE -> interceptRelease(local);
             default -> false;
         };
+    }
+
+    /** The scan may bring the time at which the lost state has released, or a replacement that adds to the credit. */
+    private boolean interceptRelease(LocalAttempt local) {
+        if (recovery.getPhase() == RecoveryPhase.COLLECTING || recovery.awaitsFirstScan(local.getUpstreamDomain())) {
+            return true;
+        }
+        if (recovery.isDeferred(local)) {
+            recovery.adoptForRelease(local);
+        }
+        return false;
     }
 
     private boolean interceptAdmission(LocalAttempt local) {

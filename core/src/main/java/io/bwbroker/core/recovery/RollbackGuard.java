@@ -107,18 +107,12 @@ public final class RollbackGuard implements SignalFilter {
                 replacements,
                 groups,
                 events,
+                records,
                 neighbours);
         depositSender = new DepositSender(state, reader, channel, records.sealer(), sessions);
         ConfigChanges configChanges = new ConfigChanges(state, log, clockGuard, environment);
         DepositAdopter deposits = new DepositAdopter(
-                state,
-                log,
-                configChanges,
-                records.sealer(),
-                new DepositRebuilder(coordinator),
-                depositSender,
-                records,
-                adopter);
+                state, log, configChanges, records.sealer(), new DepositRebuilder(coordinator), depositSender, adopter);
         depositKeeper = new DepositKeeper(reader, channel, options.maxDepositBytes());
 
         gate = new StartupGate(log, scheduler, channel, sessions, neighbours);

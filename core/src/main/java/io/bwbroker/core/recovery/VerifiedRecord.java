@@ -11,12 +11,14 @@ import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.ReleaseReceipt;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A neighbour's record of an attempt, reduced to what this domain's own key vouches for.
  *
  * @param commitReceipts those of the upstream domains and, unless this domain is the last, its own
  * @param releaseTimesS from this domain on; empty without a release, and only its own while the credit is pending
+ * @param depositedRelease the complete attempt record, if a deposit has returned the release
  */
 record VerifiedRecord(
         LocalAttempt local,
@@ -26,7 +28,8 @@ record VerifiedRecord(
         List<Long> releaseTimesS,
         List<Long> extraCreditsMicros,
         List<ByteString> releaseReceipts,
-        ReleaseReceipt ownRelease) {
+        ReleaseReceipt ownRelease,
+        @Nullable AttemptRecord depositedRelease) {
     boolean isReleased() {
         return !releaseTimesS.isEmpty();
     }
@@ -60,23 +63,8 @@ record VerifiedRecord(
                                 writeOff, local.attempt().getStartS()))
                         .setAbandoned(true)
                         .setRefundsTotal(true)
-                        .build());
-    }
-
-    /** Returns this released record with {@code disruptions}, of which its receipts have only some. */
-    VerifiedRecord withDisruptions(List<Disruption> disruptions) {
-        return new VerifiedRecord(
-                local,
-                receipt,
-                downstreamOffers,
-                commitReceipts,
-                releaseTimesS,
-                extraCreditsMicros,
-                releaseReceipts,
-                ownRelease.toBuilder()
-                        .clearClaimedDisruptions()
-                        .addAllClaimedDisruptions(disruptions)
-                        .build());
+                        .build(),
+                /* depositedRelease= */ null);
     }
 
     /** Returns the fields that a {@code BorderRecord} needs, as those of a domain that has written no credit. */

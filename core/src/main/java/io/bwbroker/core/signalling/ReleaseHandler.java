@@ -603,6 +603,7 @@ record ReleaseHandler(
         ReleaseReceipt.Builder receipt = local.isLast() ? describeCause(local, credited) : ReleaseReceipt.newBuilder();
         receipt.addAllClaimedDisruptions(listClaimedDisruptions(local, credited))
                 .setClaimedTakeoverS(credited.getClaimedTakeoverS())
+                .setReleasePresumed(credited.getReleasePresumed())
                 .addAllReleaseTimesS(Billing.listReleaseTimesS(credited))
                 .addAllExtraCreditsMicros(credited.getExtraCreditsMicrosList());
         credited = addReceipts(local, credited, answer.getReceiptsList())
@@ -716,10 +717,17 @@ record ReleaseHandler(
         return attemptRecord;
     }
 
-    /** Appends {@code record}, which stores {@code released}. That is also deposited if no neighbour on the path can receive its receipts. */
+    /** Returns whether no neighbour on the path can receive the receipts of {@code released}. The deposited reservation determines a 410. */
+    private boolean isIsolated(LocalAttempt local, AttemptRecord released) {
+        return local.isOrigin()
+                ? released.getReleasePresumed() && !released.getRefundsTotal()
+                : sender.findWriteOff(local.getUpstreamDomain(), released.getHold()) != null
+                        && (local.isLast() || !sender.isConnected(local.getDownstreamDomain()));
+    }
+
+    /** Appends {@code record}, which stores {@code released}, and deposits that if it is isolated. */
     private PendingEntry appendRelease(LocalAttempt local, AttemptRecord released, LogRecord.Builder record) {
-        if (sender.findWriteOff(local.getUpstreamDomain(), released.getHold()) == null
-                || (!local.isLast() && sender.isConnected(local.getDownstreamDomain()))) {
+        if (!isIsolated(local, released)) {
             return log.append(record);
         }
         return log.appendAtomically(() -> {

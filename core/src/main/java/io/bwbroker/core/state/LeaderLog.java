@@ -132,11 +132,12 @@ public final class LeaderLog {
     /** Puts all records that {@code appender} appends into one entry, and returns it. The caller has bounded their size. */
     public PendingEntry appendAtomically(Runnable appender) {
         PendingEntry entry = getOpenEntry();
+        boolean wasAtomic = atomic;
         atomic = true;
         try {
             appender.run();
         } finally {
-            atomic = false;
+            atomic = wasAtomic;
         }
         return entry;
     }

@@ -709,12 +709,7 @@ class DepositTest {
             chain.startRelease("feed");
         }
         Snapshot backup = chain.base.createSnapshot("d0");
-        chain.base.deliverAllSignals();
-        chain.base.dropSignals("d3", "d2", Signal.Type.RELEASED);
-        chain.startRelease("feed");
-        chain.base.runForMs(10_000);
-        chain.base.stop("d1");
-        chain.writeOff("d0", "d1");
+        writeOffDuringRelease(chain, "d0", "d1");
         Reservation expected = chain.getReservation("feed");
 
         chain.base.restore("d0", backup);
@@ -724,6 +719,128 @@ class DepositTest {
         assertThat(expected.getHopsList()).allMatch(hop -> hop.getCreditMicros() == 0);
         assertThat(chain.getReservation("feed")).isEqualTo(expected);
         assertThat(Deposits.isDeposited(expected)).isTrue();
+    }
+
+    /** The known issue recovery-41: the credits must stay 0. Only t has the deposit, and it is down during the second write-off. */
+    @Test
+    void expectedFailureWriteOffBeforeTheDepositReturnsChangesTheCredit() {
+        WriteOffScenario chain = new WriteOffScenario();
+        chain.reserve("feed", chain.createRequest(600));
+        Snapshot backup = chain.base.createSnapshot("d0");
+        writeOffDuringRelease(chain, "d0", "d1");
+        assertThat(chain.getReservation("feed").getHopsList()).allMatch(hop -> hop.getCreditMicros() == 0);
+
+        chain.base.stop("t");
+        chain.base.restore("d0", backup);
+        chain.restart("d0");
+        chain.writeOff("d0", "d1");
+        chain.base.start("t");
+        chain.base.runForMs(10_000);
+
+        assertThat(chain.getReservation("feed").getHopsList()).allMatch(hop -> hop.getCreditMicros() > 0);
+    }
+
+    /** The credit of a crossed release has no disruption that would show the write-off. */
+    @Test
+    void restoredTransitDomainRepeatsACrossedRelease() {
+        WriteOffScenario chain = new WriteOffScenario(FederationSpec.createChain(5, 3, RollbackScenario.CAPACITY_MBPS));
+        chain.reserve(
+                "feed", Scenario.createRequest("d0", "d4", 1_000).toBuilder().setStartS(START_S));
+        Snapshot backup = chain.base.createSnapshot("d1");
+        writeOffDuringRelease(chain, "d1", "d2");
+        assertThat(chain.getReservation("feed").getPhase()).isEqualTo(Phase.RELEASED);
+        assertThat(chain.getReservation("feed").getDisruptionsList()).isEmpty();
+
+        chain.base.restore("d1", backup);
+        chain.restart("d1");
+        chain.base.deliverAllSignals();
+        chain.base.start("d2");
+        chain.base.finish();
+
+        assertThat(chain.listCredits("d2", "feed")).hasSize(1);
+    }
+
+    /** d2 credits from a later time, and d1 reports that when it returns. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void releaseByAWriteOffKeepsItsPresumedCredits(boolean isInBackup) {
+        WriteOffScenario chain = new WriteOffScenario();
+        Snapshot emptyBackup = chain.base.createSnapshot("d0");
+        chain.reserve("feed", chain.createRequest(0));
+        Snapshot backup = isInBackup ? chain.base.createSnapshot("d0") : emptyBackup;
+        chain.base.stop("d1");
+        chain.writeOff("d0", "d1");
+        Reservation expected = chain.getReservation("feed");
+        chain.base.runForMs(10_000);
+        chain.writeOff("d2", "d1");
+
+        chain.base.restore("d0", backup);
+        chain.restart("d0");
+        chain.base.start("d1");
+        chain.base.runForMs(20_000);
+
+        assertThat(chain.getReservation("feed")).isEqualTo(expected);
+        assertThat(chain.listCredits("d1", "feed")).hasSize(1);
+    }
+
+    /** The site has capacity for only one of the two reservations. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void releaseByAWriteOffDoesNotConflictWithItsRebooking(boolean returnsFirst) {
+        WriteOffScenario chain = new WriteOffScenario();
+        chain.base.changeConfig(
+                "d0", ConfigChange.newBuilder().setAddSite(FederationSpec.createCapacity("stadium", 4_000)));
+        Snapshot backup = chain.base.createSnapshot("d0");
+        ReservationRequest.Builder request = chain.createRequest(600).setSource("stadium");
+        chain.reserve("feed", request);
+        chain.base.stop("d1");
+        chain.writeOff("d0", "d1");
+        Reservation expected = chain.getReservation("feed");
+        assertThat(chain.reserve("again", request.setPath(WriteOffScenario.BYPASS_PATH))
+                        .getPhase())
+                .isEqualTo(Phase.CONFIRMED);
+
+        chain.base.restore("d0", backup);
+        chain.base.stop(returnsFirst ? "t" : "d1");
+        chain.base.start(returnsFirst ? "d1" : "t", "d0");
+        chain.base.runForMs(3_000);
+        chain.base.startAndResume(returnsFirst ? "t" : "d1");
+        chain.base.await(chain.base.checker.resume("d0", /* force= */ false)).getValue();
+        chain.base.finish();
+
+        assertThat(chain.getReservation("feed")).isEqualTo(expected);
+        assertThat(chain.getReservation("again").getPhase()).isEqualTo(Phase.CONFIRMED);
+    }
+
+    /** The release of "feed" has reached no domain after d1, whose link "in" has capacity for only one of the two reservations. */
+    @Test
+    void repeatedReleaseEndsTheConflictOfARestoredTransitDomain() {
+        WriteOffScenario chain = new WriteOffScenario(FederationSpec.createChain(4, 3, RollbackScenario.CAPACITY_MBPS)
+                .addDomain("t", 1)
+                .addLink("in", "d1", "d0", 4_000)
+                .addLink("d1-t", "t", "d1", 4_000)
+                .addLink("out", "t", "d3", 4_000));
+        Snapshot backup = chain.base.createSnapshot("d1");
+        chain.reserve(
+                "feed", chain.createRequest(600).setPath(Path.newBuilder().addAllLinks(List.of("in", "l1", "l2"))));
+        chain.base.stop("d2");
+        chain.startRelease("feed");
+        chain.reserve(
+                "again", chain.createRequest(600).setPath(Path.newBuilder().addAllLinks(List.of("in", "d1-t", "out"))));
+
+        chain.base.restore("d1", backup);
+        chain.base.federation.getNetwork().setCut("d0", "d1", true);
+        chain.base.start("d1");
+        chain.base.runForMs(3_000);
+        assertThat(chain.base.getCounts("d1").getChargeCount()).isOne();
+        chain.base.federation.getNetwork().setCut("d0", "d1", false);
+        chain.base.start("d2");
+        chain.base.runForMs(20_000);
+        chain.base.await(chain.base.checker.resume("d1", /* force= */ false)).getValue();
+        chain.base.finish();
+
+        assertThat(chain.getReservation("feed").getPhase()).isEqualTo(Phase.RELEASED);
+        assertThat(chain.getReservation("again").getPhase()).isEqualTo(Phase.CONFIRMED);
     }
 
     @Test
@@ -983,6 +1100,19 @@ class DepositTest {
     private static ConfigChange.Builder createSourceCapacity(long capacityMbps) {
         return ConfigChange.newBuilder()
                 .setSetCapacity(FederationSpec.createCapacity(FederationSpec.getSource("d0"), capacityMbps));
+    }
+
+    /** The release of "feed" crosses {@code neighbourId}, which dies before it has an answer. */
+    private static void writeOffDuringRelease(WriteOffScenario chain, String domainId, String neighbourId) {
+        chain.base
+                .federation
+                .getNetwork()
+                .setInterceptor(envelope -> envelope.signal().getType() == Signal.Type.RELEASED
+                        && !envelope.from().equals(domainId));
+        chain.startRelease("feed");
+        chain.base.runForMs(10_000);
+        chain.base.stop(neighbourId);
+        chain.writeOff(domainId, neighbourId);
     }
 
     private void restoreOriginWithForce(Snapshot backup) {
