@@ -318,8 +318,9 @@ class DepositTest {
                 .federation
                 .getNetwork()
                 .setBorderInterceptor(envelope -> envelope.parseBorderMessage().hasDepositBatch());
-        sendRequest.get();
+        ClientCall<?> lostCall = sendRequest.get();
         chain.base.runForMs(200);
+        assertThat(lostCall.isAnswered()).isFalse();
         List.of("t", "x").forEach(chain.base::stop);
         chain.base.restore("d0", backup);
         chain.base.deliverAllSignals();
