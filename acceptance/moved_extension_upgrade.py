@@ -44,6 +44,7 @@ HISTORIES = {
     "released": History(create_move(5), None, "first", None),
     "stretched": History(create_move(4), None, "second", {9}),
     "postponed": History(create_move(24), None, "first", {27, 28}),
+    "postponed-duration": History(create_move(24) | {"duration_s": 6 * HOUR_S}, None, "first", None),
     "resized": History({"mbps": 20}, None, "first", {3, 4}),
     "resized-clipped": History({"mbps": 20}, create_move(4), "first", None),
     "resized-released": History({"mbps": 20}, create_move(24), "first", None, 409),

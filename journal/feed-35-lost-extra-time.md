@@ -29,4 +29,4 @@ interval. It now applies only to a revision that keeps the duration, and whose o
 **Test.** In `NamedPartTest`: `extraTimeOutlastsTheTerminationOfTheReservationThatListedIt`, `extraTimeOutlastsAShorteningThatReleasesTheReservationThatListedIt`
 and `releaseOfExtraTimeBeyondTheListedOnesIsRejected`. `LegacyMoveTest`. The simulation's `Outcomes` now lets a confirmed row gain the entries of other reservations, but no other change of the list.
 
-With the product code of `9aad8d17` reverted, a model reviewer saw `LegacyMoveTest.legThatLacksItsFirstPartHasNoKnownInterval` fail. That commit added no test of its condition on the revision's fields in `LegacyExtraTimes`.
+With the product code of `9aad8d17` reverted, a model reviewer saw `LegacyMoveTest.legThatLacksItsFirstPartHasNoKnownInterval` fail. Its condition on the revision's fields in `LegacyExtraTimes` had no test. Without it, the history `postponed-duration` of `acceptance.moved_extension_upgrade` now fails with 200 instead of 400.
