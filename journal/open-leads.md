@@ -14,11 +14,13 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 | Checks | `ChangeFaultTest` once had a reservation `releasing` after its replacement's 201, at a load average of 100. |
 | Feeds | The kept `path` of a terminated primary is not deposited, nor shown. |
 | Upgrades | The restore of a backup from before an upgrade under load had four conflicts on one site, probably from releases within the domain that precede the first deposit. |
-| Restores | After a restore of the origin, the `impaired` and `restored` events of a rerouted reservation were missing, one refund of merged extra time changed, and withdrawn outages of no length were lost. |
-| Restores | `GroupPlan.planRemainder` never splits a backup, so the retry of a partly committed revision may differ. A rollback after a restore might adopt operator tokens from before that restore. The backfill and quota of deposits have had no independent test. |
+| Restores | After a restore of the origin, one refund of merged extra time changed, and withdrawn outages of no length were lost. |
+| Restores | `GroupPlan.planRemainder` never splits a backup, so the retry of a partly committed revision may differ. The backfill and quota of deposits have had no independent test. |
 | Feeds | `reroute_percent` on an `extends` overwrites the feed's value. A primary that is released and bought again loses its `path`. With three legs on two routes, revisions get `no_route` once the primary is terminated. |
 | Feeds | A reroute that times out behind stalled holds may store a refusal in each pass. After an upgrade, a new revision once gave the `DELETE` of an old, released extension a false 400. |
 | Guards | 80 parallel readers of a large feed get most of that customer's `DELETE`s shed, since both share one queue. A neighbour can add stored refusals without a bound. |
 | Console | Release all does not warn of a pending feed. Repeat in a second tab may race with its quote, and report "Nothing was bought". |
 | Operations | `reconcile` does not check whether a side is recovering. An interrupted `token revoke` may leave the token in `cluster.json`. |
 | Checks | `history_check.py` of the original reproductions reported a few violations of B2, S14, M13, F20 and D5 around rollbacks and write-offs, which were not traced. Several of its other rules are outdated. |
+| Guards | Reads of a group without members bypass `LargeLoadQueue`, since `GroupHandler.answerStored` prefetches only its members' feeds. The simulation shows that, but no stall showed on real processes: during 3,000 such reads, with two feeds of 511 reservations, another customer's slowest setup took 0.42 s, without an election (one run). Prefetching the feeds of `changes` too should close it. |
+| Console | Extend does not check a feed that has just ended for a released primary, as `extend` does with `hasCancelledEnd`. |

@@ -45,10 +45,13 @@ final class ResumeCommand implements Callable<Integer> {
             throw new CommandException("--wait must not be negative, but is " + timeoutS);
         }
         try (OperatorClient operator = carrier.openOperator()) {
-            JsonNode before = new Poller(Duration.ofSeconds(force ? 0 : timeoutS), POLL_INTERVAL_MS)
-                    .pollValue(
-                            () -> operator.call("GET", "/v1/domain/recovery", null),
-                            report -> !isRecovering(report) && !awaitsNeighbour(report));
+            Poller.Source<JsonNode> reports = () -> operator.call("GET", "/v1/domain/recovery", null);
+            JsonNode initial = reports.readValue();
+            JsonNode before = force
+                    ? initial
+                    : new Poller(Duration.ofSeconds(timeoutS), POLL_INTERVAL_MS)
+                            .pollValue(reports, report -> !isRecovering(report) && !awaitsNeighbour(report));
+            checkConfigurationLoss(initial, before);
             if (isRecovering(before) && !force) {
                 throw new CommandException("the domain has not recovered: " + String.join("; ", listProblems(before))
                         + ". Repeat the command, or add --force to risk selling that capacity twice");
@@ -77,6 +80,15 @@ final class ResumeCommand implements Callable<Integer> {
         }
         System.out.println("The domain admits new reservations.");
         return 0;
+    }
+
+    /** Throws if {@code initial} shows only a restart, and {@code latest} a lost configuration, which the operator cannot have repeated. */
+    static void checkConfigurationLoss(JsonNode initial, JsonNode latest) {
+        if (awaitsNeighbour(initial) && latest.path("configuration_lost").asBoolean()) {
+            throw new CommandException(
+                    "the domain stays suspended, because a neighbour has shown that changes of the configuration were lost."
+                            + " Repeat any revocation or other change, and then this command");
+        }
     }
 
     private static boolean awaitsNeighbour(JsonNode report) {

@@ -2,6 +2,8 @@ package io.bwbroker.cli.console;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.bwbroker.cli.booking.Lookups;
+import io.bwbroker.cli.booking.ReleaseHistory;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.Feed;
@@ -120,14 +122,27 @@ record Purchases(Viewer viewer, FeedIndex index) {
         FeedRevision revision = row.getValue("revision", FeedRevision.class);
         BrokerClient client = viewer.requireOrigin(key.origin());
         Quote quote = client.quoteRevision(key.feedId(), revision);
-        if (quote.refusal() != null
-                && quote.refusal().reason().equals("capacity")
-                && !row.getObject("revision").hasField("extend_s")) {
+        boolean isExtension = row.getObject("revision").hasField("extend_s");
+        if (isExtension && hasCancelledTime(client, key.feedId())) {
+            throw new HttpException(
+                    409,
+                    "A part of %s was released, and the extension would buy it again or release its backup. Complete the feed with Change, or extend one leg with reserve --extends."
+                            .formatted(key.feedId()));
+        }
+        if (quote.refusal() != null && quote.refusal().reason().equals("capacity") && !isExtension) {
             quote = quoteAlternatives(client, key.feedId(), row.getValue("revision", ReservationRequest.class))
                     .orElse(quote);
         }
         return new Member(
                 key.origin(), key.feedId(), null, revision, quote, computeRunningMicros(client, key.feedId(), quote));
+    }
+
+    private static boolean hasCancelledTime(BrokerClient client, String feedId) {
+        ReleaseHistory history = new ReleaseHistory(client);
+        return client.getFeed(feedId)
+                .filter(Lookups::isUnfinished)
+                .filter(feed -> history.hasCancelledGap(feed) || history.hasLoneEarlierBackup(feed))
+                .isPresent();
     }
 
     static long getCreditMicros(Quote quote) {

@@ -581,6 +581,31 @@ class RestartEvidenceTest {
         assertThat(listOperatorTokens()).isEqualTo(expected);
     }
 
+    /** d0 has missed the revocation of {@code second}, and the restore. */
+    @Test
+    void expectedFailureRollbackAdoptsOperatorTokenFromBeforeARestore() {
+        Snapshot backup = scenario.createSnapshot("d1");
+        scenario.changeConfig("d1", ConfigChange.newBuilder().setAddCredential(createOperatorToken("second")));
+        scenario.runForMs(100);
+        scenario.stop("d0");
+        scenario.changeConfig("d1", ConfigChange.newBuilder().setRevokeCredential("second"));
+        scenario.restore("d1", backup);
+        scenario.start("d1");
+        scenario.runForMs(3_000);
+        scenario.await(scenario.checker.resume("d1", /* force= */ true)).getValue();
+        Snapshot snapshot = scenario.createSnapshot("d1");
+        reserve("d1", "lost", "d2", 1_000).getValue();
+        scenario.runForMs(3_000);
+
+        scenario.rollBack("d1", snapshot);
+        scenario.start("d1");
+        scenario.runForMs(3_000);
+        scenario.start("d0");
+        scenario.runForMs(10_000);
+
+        assertThat(listOperatorTokens()).contains(createOperatorToken("second"));
+    }
+
     @Test
     void siteOfConflictIsBlockedFromItsAddition() {
         Snapshot backup = scenario.createSnapshot("d1");

@@ -70,6 +70,19 @@ abstract class StaleViewScenarios extends ConsoleFixture {
     }
 
     @Test
+    void buysNoReleasedPrimaryWithAnExtension() throws Exception {
+        reserveFeed("backup-only", createRequest("arena", "studio", 1000).start(tomorrow));
+        federation.getClient("s").reviseFeed("backup-only", "protect", FeedRevision.EMPTY.withBackup(true));
+        federation.getClient("s").release("backup-only");
+        openPanel("backup-only");
+        browser.awaitText("#extension-price", "A part of backup-only was released");
+
+        browser.click("#extend");
+        browser.awaitText("#action-result", "A part of backup-only was released");
+        assertThat(listBookedReservations()).hasSize(1);
+    }
+
+    @Test
     void showsAReleaseAfterATerminationThatLeftTheFeedWorking() throws Exception {
         BrokerClient origin = federation.getClient("s");
         List<String> feedIds = List.of("rebought", "unprotected");
