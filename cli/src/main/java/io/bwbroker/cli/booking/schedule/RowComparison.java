@@ -315,7 +315,7 @@ final class RowComparison {
     private Decision compareEndedLabels(ScheduleRow row, Feed feed, AppliedRow applied, Map<String, String> labels) {
         ScheduleRow current = ScheduleRow.of(row.number(), row.requestId(), feed);
         ScheduleRow target = current.withLabels(labels);
-        if (target.hasSameValues(current) || !applied.isEdited(row, List.of("labels"))) {
+        if (target.hasSameValues(current) || !(options.overwrite() || applied.isEdited(row))) {
             return reportResults(row, listResults(row, feed, feed));
         }
         return target.countLabels() > LabelColumns.MAX_COUNT

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Scanner;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.dhatim.fastexcel.Workbook;
 import org.dhatim.fastexcel.Worksheet;
 import org.junit.jupiter.api.Test;
@@ -843,6 +844,82 @@ class SyncIT extends SyncFixture {
         }
     }
 
+    /** The rows start in the past, and share one wait for their end. */
+    @Test
+    void keepsTheHistoryOfRowsAfterTheirEnd() throws Exception {
+        Instant start = Instant.now().truncatedTo(SECONDS);
+        Instant end = start.plusSeconds(20);
+        String values = ",studio,6," + start + "," + end;
+        String[] rows = {
+            "late-disrupted,west-2" + values + ",no,m1", "late-relabelled,west-1" + values + ",no,m1",
+        };
+        Path file = writeFile("late", rows);
+        runCommand(0, "book " + file);
+        runCommand(0, "carrier outage add late --domain west --link west-2 --start " + start + " --end " + end);
+        Path backupsFile = writeFile(
+                "late-backups",
+                Stream.of("running", "ended", "cancelled")
+                        .map(name -> "late-" + name + ",west-1" + values + ",yes,m1")
+                        .toArray(String[]::new));
+        runCommand(0, "book " + backupsFile);
+        runCommand(0, "release late-running --reservation");
+        runCommand(0, "release late-ended --reservation");
+        runCommand(0, "extend extra late-running late-cancelled --duration 30m");
+        Reservation disrupted = new Poller(Duration.ofSeconds(90), 100)
+                .pollValue(
+                        () -> getWest().get("late-disrupted").orElseThrow(),
+                        present -> "released".equals(present.state()));
+        assertThat(disrupted.state()).isEqualTo("released");
+
+        runCommand(0, "extend penalties late-running late-ended --duration 10m");
+        String unchangedOutput = runCommand(0, "book " + file);
+        rows[1] = rows[1].replace(",m1", ",m2");
+        String editedOutput = runCommand(0, "book " + writeFile("late", rows) + " --sync --yes");
+
+        assertThat(runCommand(0, "release late-cancelled:extra"))
+                .contains("Still booked", "late-cancelled:backup:extra");
+        for (String id : List.of("late-running", "late-ended")) {
+            assertThat(getFeed(id).reservations()).extracting(Reservation::role).containsOnly("backup");
+            assertThat(getFeed(id).reservations().getLast().requestId()).endsWith(":penalties");
+        }
+        assertThat(unchangedOutput).contains("2 confirmed");
+        assertThat(editedOutput).contains("1 to change", "2 confirmed");
+        assertThat(getFeed("late-relabelled").labels()).containsEntry("match", "m2");
+        rows[0] = rows[0].replace(",m1", ",m2");
+        assertThat(runCommand(0, "book " + writeFile("late", rows) + " --sync --yes"))
+                .contains("1 to change", "2 confirmed");
+        assertThat(runCommand(0, "book " + file + " --sync --yes")).contains("0 to change", "2 confirmed");
+
+        terminateReservation(getWest().get("late-running:backup:extra").orElseThrow());
+        runCommand(1, "book " + backupsFile + " --sync --yes");
+        assertThat(getFeed("late-running").reservations())
+                .extracting(Reservation::role)
+                .containsOnly("backup");
+    }
+
+    @Test
+    void buysNoReleasedPrimaryAfterTheTerminationOfItsBackup() throws Exception {
+        runSync(0, "", addBackup(createRow("lone")));
+        runCommand(0, "release lone --reservation");
+        terminateReservation(getWest().get("lone:backup").orElseThrow());
+
+        runSync(1, "", addBackup(createRow("lone")));
+
+        assertThat(listFeeds("lone")).isEmpty();
+    }
+
+    @Test
+    void repeatsNoExtensionOfALoneBackupAfterAMove() throws Exception {
+        runSync(0, "", addBackup(createRow("lone-moved")));
+        runCommand(0, "release lone-moved --reservation");
+        runCommand(0, "extend extra lone-moved --duration 30m");
+        runSync(0, "", addBackup(createRow("lone-moved")).replace("west-1", "east-1"));
+
+        runCommand(0, "extend extra lone-moved --duration 30m");
+
+        assertThat(getFeed("lone-moved").end()).isEqualTo(getTime("21:30"));
+    }
+
     @Test
     void repeatsNoExtensionOfABackupAfterItsPrimaryIsBookedAgain() throws Exception {
         runSync(0, "", addBackup(createRow("repaired")));
@@ -927,6 +1004,18 @@ class SyncIT extends SyncFixture {
         assertThat(runCommand(2, "release " + arguments)).contains("nothing was released");
 
         assertThat(describeLegs(getFeed(id))).isEqualTo(expectedLegs);
+    }
+
+    @Test
+    void releasesNoExtraTimeThatTheRowOfADelayedFeedIncludes() throws Exception {
+        runSync(0, "", createRow("absorbed"));
+        runCommand(0, "extend extra absorbed --duration 30m");
+        getWest().reviseFeed("absorbed", "delay", FeedRevision.EMPTY.withStart(getTime("19:15")));
+        runSync(0, "", createRow("absorbed", "19:00", "21:30"));
+
+        assertThat(runCommand(2, "release absorbed:extra")).contains("nothing was released");
+
+        assertLegs("absorbed", "19:15", "21:30", "primary");
     }
 
     @Test
