@@ -23,4 +23,9 @@ while no listed hold was older than 0.6 s.
 
 **Twins.** The neighbours' signals and Raft have their own connections. The queue between the I/O thread and the state thread holds at most 1,024 requests.
 
-**Test.** `ForwardingTest`. Three of its four cases failed before the fix; the fourth checks that an idle connection is used again.
+**Two regressions,** which a model tester of this fix found, are fixed too:
+
+- After a firewall had dropped N idle connections in silence, N calls in a row got 503, after 13 s each. The failure of an established connection now closes the idle ones.
+- At the leader's limit of connections, a follower answered 503 beside a working connection. The callers of a connection that could not be established now share the least busy one.
+
+**Test.** `ForwardingTest`. Each case failed before its fix, except the one that checks that an idle connection is used again.

@@ -42,7 +42,7 @@ public final class Forwarder {
     /** Relays the answer of {@code leader}, or has {@code call} retried. */
     public void forwardCall(ApiCall call, Member leader) {
         setLeader(leader);
-        connections.removeIf(connection -> !connection.isUsable());
+        removeFailedConnections();
         selectConnection(call.getCaller(), leader).forwardCall(call);
     }
 
@@ -52,6 +52,28 @@ public final class Forwarder {
             List<LeaderConnection> outdatedConnections = List.copyOf(connections);
             connections.clear();
             outdatedConnections.forEach(LeaderConnection::closeAfterListings);
+        }
+    }
+
+    private void removeFailedConnections() {
+        List<LeaderConnection> failedConnections = connections.stream()
+                .filter(connection -> !connection.isUsable())
+                .toList();
+        connections.removeAll(failedConnections);
+        for (LeaderConnection failed : failedConnections) {
+            if (failed.isEstablished()) {
+                // The cause, such as a firewall that has lost its state, may have broken the idle ones unnoticed.
+                connections.stream()
+                        .filter(connection -> connection.countCalls() == 0)
+                        .forEach(LeaderConnection::closeAfterListings);
+                connections.removeIf(connection -> !connection.isUsable());
+            } else {
+                // The leader may accept no further connection.
+                connections.stream()
+                        .filter(LeaderConnection::isEstablished)
+                        .min(Comparator.comparingInt(LeaderConnection::countCalls))
+                        .ifPresent(connection -> connection.addCallersOf(failed));
+            }
         }
     }
 

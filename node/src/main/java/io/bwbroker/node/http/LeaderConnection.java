@@ -115,6 +115,15 @@ final class LeaderConnection extends Http2EventAdapter {
         return !retired;
     }
 
+    /** Returns whether the leader has ever answered on it. */
+    boolean isEstablished() {
+        return session != null;
+    }
+
+    void addCallersOf(LeaderConnection other) {
+        callers.addAll(other.callers);
+    }
+
     int countCalls() {
         return queuedCalls.size() + relays.size();
     }

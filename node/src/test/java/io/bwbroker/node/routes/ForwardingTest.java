@@ -95,6 +95,30 @@ class ForwardingTest extends ThreadingFixture {
         setups.forEach(setup -> setup.join().expectJson(201));
     }
 
+    @Test
+    void sharesConnectionIfLeaderAcceptsNoOther() throws Exception {
+        proxy.refuseNewConnections();
+
+        List<CompletableFuture<Result>> setups = startStalledSetups(List.of(CUSTOMER_TOKEN, OTHER_CUSTOMER_TOKEN), 4);
+
+        domain.logStalled = false;
+        setups.forEach(setup -> setup.join().expectJson(201));
+    }
+
+    @Test
+    void dropsIdleConnectionsAfterOneHasFailed() throws Exception {
+        List<CompletableFuture<Result>> setups = startStalledSetups(List.of(CUSTOMER_TOKEN, OTHER_CUSTOMER_TOKEN), 2);
+        domain.logStalled = false;
+        setups.forEach(setup -> setup.join().expectJson(201));
+        proxy.pauseOpenConnections();
+        proxy.closeFirstConnection();
+
+        CompletableFuture<Result> setup = follower.reserveAsync("later", BODY);
+
+        waitUntil(setup::isDone);
+        setup.join().expectJson(201);
+    }
+
     /** Returns once the leader has them all. The callers in {@code tokens} alternate. */
     private List<CompletableFuture<Result>> startStalledSetups(List<String> tokens, int setupCount) {
         domain.logStalled = true;

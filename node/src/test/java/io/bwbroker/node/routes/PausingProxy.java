@@ -33,6 +33,14 @@ final class PausingProxy implements AutoCloseable {
         return () -> pausedGates.forEach(Semaphore::release);
     }
 
+    void refuseNewConnections() throws IOException {
+        listener.close();
+    }
+
+    void closeFirstConnection() throws IOException {
+        sockets.getFirst().close();
+    }
+
     @Override
     public void close() throws IOException {
         listener.close();
