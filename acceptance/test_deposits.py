@@ -52,6 +52,7 @@ class DepositTest(DataLossTestCase):
     def test_restore_keeps_release_by_write_off(self) -> None:
         self.assertEqual(self.put_until_final("match", destination="site-d").status, 201)
         with self.restore_afterwards("a"):
+            self.assertEqual(self.put_until_final("final", source="small-a", destination="site-d").status, 201)
             self.cluster.list_nodes("d")[0].kill_process()
             write_off = {"neighbour": "d", "reason": "insolvent"}
             wait_until(
@@ -60,11 +61,17 @@ class DepositTest(DataLossTestCase):
                 30,
             )
             expected = self.origin.call_until_final("DELETE", "match").body
+            expected_final = self.origin.call_until_final("DELETE", "final").body
+            # small-a has capacity for only one of the two.
+            self.assertEqual(self.put_until_final("rebooked", source="small-a").status, 201)
         start_processes(self.cluster.list_nodes("d"))
         self.wait_for_state("a", "serving")
 
         wait_until("d has released the feed", lambda: not self.cluster.domains["d"].read_listing("allocations"))
         wait_until("the release is as before", lambda: self.origin.call_until_final("GET", "match").body == expected)
+        self.assertEqual(self.origin.call_until_final("GET", "final").body, expected_final)
+        self.assertEqual(self.put_until_final("rebooked", source="small-a").status, 201)
+        self.assertEqual(self.get_recovery("a")["conflicts"], [])
 
     def test_restore_keeps_write_off_in_last_domain(self) -> None:
         last = self.cluster.domains["b"]

@@ -14,4 +14,4 @@ If the backup has the commit, the deposit alone releases it. A request with 410 
 
 **Cost.** A second deposit for each such release. One that an earlier release has made lacks it, and is continued as before.
 
-**Test.** `DepositTest.releaseByAWriteOffDoesNotConflictWithItsRebooking`.
+**Tests.** `DepositTest.releaseByAWriteOffDoesNotConflictWithItsRebooking`, and `test_restore_keeps_release_by_write_off` in `acceptance/test_deposits.py`.
