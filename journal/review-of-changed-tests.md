@@ -71,3 +71,5 @@ Another model reviewer that wrote none of them read each modified or deleted lin
 | `WriteOffTest` | An expected failure became the regression test of dead-22 |
 | `mutations.toml`, `acceptance/api.py` | The same two mutations on changed lines; an optional argument that the project's fixtures still pass |
 | `.ci/run` | Four acceptance clusters at a time instead of three, with the same limits |
+| `DepositTest.releaseThatHasCrossedAWrittenOffCarrierKeepsItsCreditAfterARestore` | Its setup moved to a shared method, which drops `RELEASED` from every later domain instead of only the last. Its three assertions are unchanged. |
+| The remaining files, up to `cdc0e3f0` | Only added cases and assertions. The scripts of cli-66, feed-46, recovery-42 and recovery-43 were replaced by regression tests. |
