@@ -11,6 +11,8 @@ The first one is then a conflict, its `DELETE` stays 202, and the link is blocke
 
 **Fix.** The `RELEASE` of a deferred attempt adopts it without the capacity check, and frees its allocation in the same entry. The signal is then handled as usual.
 
+The first version also skipped the conflict of an unknown link. A model tester showed that the domain then took a lost border for a closed one, and answered the release in its neighbour's place. That conflict stays.
+
 **Limit.** An origin that has lost its own pending release gets no `RELEASE`. It reports the conflict, which ends with a capacity increase or the release of the other reservation.
 
-**Test.** `DepositTest.repeatedReleaseEndsTheConflictOfARestoredTransitDomain`.
+**Tests.** `DepositTest.repeatedReleaseEndsTheConflictOfARestoredTransitDomain` and `RestartEvidenceTest.releaseWaitsForBorderThatTheBackupLacks`.

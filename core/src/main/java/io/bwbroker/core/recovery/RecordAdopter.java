@@ -287,7 +287,7 @@ record RecordAdopter(
             Allocation.Builder allocation = local.createAllocation();
             String conflict = collectOwnLinks(local, allocation);
             // The owner may have removed the link of a reservation that needs no capacity any more.
-            if (conflict != null && needsCapacity && allocation.getEndS() > clockGuard.getPastEndS()) {
+            if (conflict != null && !record.isReleased() && allocation.getEndS() > clockGuard.getPastEndS()) {
                 return conflict;
             }
             hold = replacements.addReplacement(

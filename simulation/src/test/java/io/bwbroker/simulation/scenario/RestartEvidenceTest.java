@@ -419,6 +419,29 @@ class RestartEvidenceTest {
                 .isEqualTo("l1");
     }
 
+    /** d1 would otherwise take the border with d2 for closed, and answer the release in its place. */
+    @Test
+    void releaseWaitsForBorderThatTheBackupLacks() {
+        ConfigChange.Builder descriptorImport = createImport("d2");
+        scenario.changeConfig("d1", ConfigChange.newBuilder().setRemoveDescriptor("d2"));
+        Snapshot backup = scenario.createSnapshot("d1");
+        scenario.changeConfig("d1", descriptorImport);
+        scenario.runForMs(2_000);
+        assertThat(scenario.reserve("first", 8_000).getValue().getPhase()).isEqualTo(Phase.CONFIRMED);
+        scenario.restore("d1", backup);
+        scenario.start("d1");
+        scenario.runForMs(5_000);
+        scenario.await(scenario.checker.resume("d1", /* force= */ true)).getValue();
+
+        Reservation releasing =
+                scenario.await(scenario.checker.release("d0", "first")).getValue();
+
+        assertThat(releasing.getPhase()).isEqualTo(Phase.RELEASING);
+        scenario.changeConfig("d1", descriptorImport);
+        scenario.finish();
+        assertThat(scenario.getCounts("d2").getCreditCount()).isOne();
+    }
+
     /** d0 takes l0 over from d1 after the backup of d1. */
     @Test
     void recoveredReservationOmitsLinkThatWasGivenAway() {
