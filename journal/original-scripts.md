@@ -22,7 +22,7 @@ A model ran the 235 cases of the original reproductions three times, on a shared
 ## One incomplete fix
 
 replica-3 showed in 3 of 8 runs on `442bd87c`, and `5166530f` [fixed the remainder](replica-3-minority-fork.md). On `06b2f883` its script passed 18 of 18 runs.
-Four of them had the trigger of the three failures: another leader in the reused term.
+Three of them had the trigger of those failures: another leader in the reused term.
 
 ## Scripts that do not pass
 
