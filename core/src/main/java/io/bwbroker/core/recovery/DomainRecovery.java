@@ -203,7 +203,11 @@ final class DomainRecovery {
     /** Logs the start of a recovery from every neighbour. It is for the next instance to run it. */
     void suspendAdmission(long lostConfigVersion, boolean isRollback) {
         appendState(RecoveryStates.createSuspended(getState(), getState().getAwaitsOperator(), lostConfigVersion)
-                .setFollowsRollback(isRollback || getState().getFollowsRollback()));
+                .setFollowsRollback(isRollback || getState().getFollowsRollback())
+                .setPreviousIncarnation(
+                        getState().getFollowsRollback()
+                                ? getState().getPreviousIncarnation()
+                                : state.getHeaderView().getIncarnation()));
     }
 
     /** Marks the positions of all earlier epochs as covered by a recovery that has just begun. */

@@ -8,6 +8,7 @@ import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.Evidence;
 import io.bwbroker.proto.LogCounters;
+import io.bwbroker.proto.RecoveryState;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -149,8 +150,7 @@ final class RollbackDetector {
             // The lost epoch is in the future if the clocks were set back.
             positions.startEpoch(position.getEpoch() + 1);
         }
-        if (lostConfigVersion > 0
-                && (newLoss || state.getHeaderView().getRecovery().getFollowsRollback())) {
+        if (lostConfigVersion > 0 && (newLoss || isLostInRollback(position))) {
             tokens.adoptTokens(position);
         }
         if (restarts) {
@@ -159,6 +159,12 @@ final class RollbackDetector {
             recovery.recordLostConfig(lostConfigVersion);
         }
         return restarts;
+    }
+
+    /** A position from before an earlier restore has operator tokens that this restore has replaced. */
+    private boolean isLostInRollback(LogCounters position) {
+        RecoveryState current = state.getHeaderView().getRecovery();
+        return current.getFollowsRollback() && position.getEpoch() >= current.getPreviousIncarnation();
     }
 
     /** Returns true if {@code record} proves a rollback, after which this instance is no longer used. */

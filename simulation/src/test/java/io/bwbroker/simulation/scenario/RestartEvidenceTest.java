@@ -606,7 +606,7 @@ class RestartEvidenceTest {
 
     /** d0 has missed the revocation of {@code second}, and the restore. */
     @Test
-    void expectedFailureRollbackAdoptsOperatorTokenFromBeforeARestore() {
+    void rollbackAdoptsNoOperatorTokenFromBeforeARestore() {
         Snapshot backup = scenario.createSnapshot("d1");
         scenario.changeConfig("d1", ConfigChange.newBuilder().setAddCredential(createOperatorToken("second")));
         scenario.runForMs(100);
@@ -626,7 +626,7 @@ class RestartEvidenceTest {
         scenario.start("d0");
         scenario.runForMs(10_000);
 
-        assertThat(listOperatorTokens()).contains(createOperatorToken("second"));
+        assertThat(listOperatorTokens()).isNotEmpty().doesNotContain(createOperatorToken("second"));
     }
 
     @Test
