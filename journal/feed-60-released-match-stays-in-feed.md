@@ -1,4 +1,4 @@
-# feed-60: the release of a match does not shorten a feed whose other reservation is left behind (open)
+# feed-60: the release of a match does not shorten a feed whose other reservation is left behind
 
 **Found by** a model tester of the core, with random calls.
 
@@ -7,9 +7,9 @@ An empty revision buys the match again, and releases the extension. If `replaces
 
 **Cause.** `FeedEditor.shrinkInterval` only cuts the interval toward the remaining parts, and here none of them is within it.
 
-**Attempt.** No fix was tried. The feed would have to take the interval of what was left behind, which also moves the backups' target and the shift of its extra time.
-There was no time to test that.
+**Options.** Marking the feed as released would hide a reservation that stays booked and charged.
 
-**Workaround.** Release the whole feed with `DELETE /v1/feeds/{id}`.
+**Fix.** If the released primary has carried the whole interval, and no reservation of any leg overlaps that, the feed takes the time of the next primaries that were left behind.
+That is also the result without the `replaces`. A backup that carries the match keeps the interval, as it does for any released primary.
 
-**Test.** `known-bugs/core/released_match_stays_in_feed.py`.
+**Test.** `FeedIntentTest.releaseOfTheMatchLeavesTheTimeThatWasLeftBehind` failed before the fix. `releaseOfTheMatchKeepsTheTimeOfItsBackup` guards the exception.

@@ -1,4 +1,4 @@
-# recovery-52: a rollback adopts operator tokens from before a restore (open)
+# recovery-52: a rollback adopts operator tokens from before a restore
 
 **Found by** a model tester, in the code.
 
@@ -7,7 +7,8 @@ A later rollback is detected, the neighbour returns, and the token is valid agai
 
 **Cause.** With `follows_rollback`, `RollbackDetector.examinePosition` takes the tokens of any position that shows a lost configuration. The rollback has raised `incarnation`, so nothing tells which loss the position belongs to.
 
-**Attempt.** A comparison of the position's last change with `suspended_until_ms` was rejected on reading: after a forced resume of the rollback itself, it would ignore the latest tokens.
-The fix needs the incarnation before the rollback in `RecoveryState`.
+**Options.** A comparison of the position's last change with `suspended_until_ms` was rejected on reading: after a forced resume of the rollback itself, it would ignore the latest tokens.
 
-**Test.** `RestartEvidenceTest.expectedFailureRollbackAdoptsOperatorTokenFromBeforeARestore`.
+**Fix.** `RecoveryState.previous_incarnation` keeps the incarnation before the rollback, and a position of an earlier epoch supplies no tokens. It still reports the lost configuration.
+
+**Test.** `RestartEvidenceTest.rollbackAdoptsNoOperatorTokenFromBeforeARestore`. Before the fix, the same scenario had the revoked token. It was not run on real processes.

@@ -274,6 +274,32 @@ class FeedIntentTest {
         assertRefused(FeedRevision.newBuilder().setExtendS(600), Refusal.Reason.CAPACITY);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {86_400, -7_200})
+    void releaseOfTheMatchLeavesTheTimeThatWasLeftBehind(long shiftS) {
+        feeds.reserve("feed", createRequest());
+        feeds.extend("extra", "feed");
+        feeds.reserve("moved", createReplacement("feed").setStartS(START_S + shiftS));
+
+        scenario.release("moved").getValue();
+
+        assertInterval(END_S, END_S + 1_800);
+        feeds.revise(FeedRevision.newBuilder());
+        assertInterval(END_S, END_S + 1_800);
+    }
+
+    @Test
+    void releaseOfTheMatchKeepsTheTimeOfItsBackup() {
+        feeds.reserve("feed", createRequest());
+        feeds.extend("extra", "feed");
+        feeds.reserve("moved", createReplacement("feed").setStartS(START_S + 86_400));
+        feeds.reserve("backup", createRequest().setStartS(START_S + 86_400).setDiverseFrom("moved"));
+
+        scenario.release("moved").getValue();
+
+        assertInterval(START_S + 86_400, END_S + 86_400);
+    }
+
     @Test
     void backupInheritsTheLabelsOfItsFeed() {
         feeds.reserve("feed", createRequest().putLabels("match", "final"));

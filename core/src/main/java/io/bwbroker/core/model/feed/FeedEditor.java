@@ -177,6 +177,9 @@ public final class FeedEditor {
                 shrinkInterval(
                         released,
                         remaining.stream().filter(state::overlapsInterval).toList());
+                if (state.listBooked().stream().noneMatch(state::overlapsInterval)) {
+                    adoptLeftBehindTime(released, remaining);
+                }
             } else if (remaining.stream()
                     .allMatch(other -> other.getEndS() <= released.getReleasedAtS()
                             && released.getReleasedAtS() < released.getEndS())) {
@@ -469,6 +472,18 @@ public final class FeedEditor {
                 && getLegState(member.getLegId()).listBooked().stream()
                         .anyMatch(
                                 other -> other.getStartS() < intent.getEndS() && other.getEndS() > intent.getStartS());
+    }
+
+    /** If {@code released} has carried the whole interval, the feed continues with the next run of its {@code leftBehind} primaries. */
+    private void adoptLeftBehindTime(Reservation released, List<Reservation> leftBehind) {
+        if (released.getStartS() <= Math.max(intent.getStartS(), released.getReleasedAtS())
+                && released.getEndS() >= intent.getEndS()) {
+            leftBehind.stream()
+                    .filter(other -> other.getEndS() > released.getReleasedAtS())
+                    .findFirst()
+                    .map(next -> findRun(next, leftBehind))
+                    .ifPresent(run -> intent.setStartS(run.lowerEndpoint()).setEndS(run.upperEndpoint()));
+        }
     }
 
     /** Removes only the side of the interval that {@code released} has carried, and keeps the time that it has delivered. */
