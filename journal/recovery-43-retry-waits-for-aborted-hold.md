@@ -19,3 +19,5 @@ While a scan is pending, no refusal of that negotiation is recorded, because it 
 A failover forgets the report, so the next negotiation counts as a first retry. A repetition across a carrier of an earlier release is not checked, which is recovery-25.
 
 **Tests.** `DepositTest.retryIsConfirmedOnceItsLostHoldIsAborted`. `retryThatHasMetItsLostHoldIsNotRefused` guards the 503, and passed before the fix too.
+
+**Still open.** The 503 of the limits delays a request that does not cross the dead neighbour (promise D21). It is a known issue in the README, with the test `DepositTest.expectedFailureRetryOfAnAbortedHoldWaitsForAnUnrelatedNeighbour`.

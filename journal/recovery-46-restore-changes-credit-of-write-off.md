@@ -13,3 +13,5 @@
 **Limit.** If the returned carrier has a credit of its own and its record arrives before any deposit, its figures stand.
 
 **Test.** `DepositTest.releaseByAWriteOffKeepsItsPresumedCredits`.
+
+**Still open.** A changed credit breaks promise V1. In the simulation it changed only if the origin was down when the carrier returned, and was resumed with `--force` before the deposit arrived. A carrier that had been credited by the origin's own `RELEASE` returned the original figures. It is a known issue in the README, with the test `DepositTest.expectedFailureRecordOfAReturnedCarrierChangesThePresumedCredits`.

@@ -16,3 +16,5 @@ The first version also skipped the conflict of an unknown link. A model tester s
 **Limit.** An origin that has lost its own pending release gets no `RELEASE`. It reports the conflict, which ends with a capacity increase or the release of the other reservation.
 
 **Tests.** `DepositTest.repeatedReleaseEndsTheConflictOfARestoredTransitDomain` and `RestartEvidenceTest.releaseWaitsForBorderThatTheBackupLacks`.
+
+**Still open.** The limit breaks promise V1: the retry of the `DELETE` gets 503, and the release is lost. It is a known issue in the README, with the test `DepositTest.expectedFailureOriginThatHasLostItsPendingReleaseKeepsTheConflict`.

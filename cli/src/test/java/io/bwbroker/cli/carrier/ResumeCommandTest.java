@@ -19,6 +19,14 @@ class ResumeCommandTest {
                 .hasMessageContaining("stays suspended");
     }
 
+    /** The known issue recovery-51: after a rollback this must throw, because the initial report did not show the loss. */
+    @Test
+    void expectedFailureAcceptsALostConfigurationThatTheWaitForARecoveryReveals() {
+        assertThatNoException()
+                .isThrownBy(() -> ResumeCommand.checkConfigurationLoss(
+                        createReport("recovering", false), createReport("awaiting_resume", true)));
+    }
+
     @ParameterizedTest
     @CsvSource({"awaiting_neighbour, serving, false", "awaiting_resume, awaiting_resume, true"})
     void acceptsAnUnchangedConfigurationLoss(String initialState, String latestState, boolean isLost) {

@@ -339,6 +339,50 @@ class DepositTest {
         assertThat(chain.base.getCounts("d3").getChargeCount()).isEqualTo(isGroup ? 2 : 1);
     }
 
+    /**
+     * The known issue recovery-43: the retry must get its outcome while x, which is on no route, is down. The group's deposit
+     * has returned, and the plain request no longer fits.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void expectedFailureRetryOfAnAbortedHoldWaitsForAnUnrelatedNeighbour(boolean isGroup) {
+        WriteOffScenario chain = new WriteOffScenario(
+                WriteOffScenario.createSpec().addDomain("x", 1).addLink("x", "x", "d0", 1_000));
+        chain.base.changeConfig(
+                "d0", ConfigChange.newBuilder().setAddSite(FederationSpec.createCapacity("stadium", 8_000)));
+        ReservationRequest request =
+                chain.createRequest(600).setSource("stadium").clearPath().build();
+        Map<String, ReservationRequest> requests = new TreeMap<>(Map.of("m1", request, "m2", request));
+        Supplier<ClientCall<?>> sendRequest = () -> isGroup
+                ? chain.base.checker.reserveGroup("d0", "match", requests)
+                : chain.base.checker.reserve("d0", "m1", request);
+        Snapshot backup = chain.base.createSnapshot("d0");
+        chain.base.dropSignals("t", "d0", Signal.Type.HELD);
+        ClientCall<?> lostCall = sendRequest.get();
+        chain.base.runForMs(200);
+        assertThat(lostCall.isAnswered()).isFalse();
+        List.of("t", "x").forEach(chain.base::stop);
+        chain.base.restore("d0", backup);
+        chain.base.deliverAllSignals();
+        chain.restart("d0");
+        assertUnavailable(chain.base.await(sendRequest.get()));
+        chain.base.start("t");
+        chain.base.runForMs(10_000);
+        if (!isGroup) {
+            assertThat(chain.reserve("blocker", request.toBuilder().setMbps(8_000))
+                            .getPhase())
+                    .isEqualTo(Phase.CONFIRMED);
+        }
+
+        assertUnavailable(chain.base.await(sendRequest.get()));
+        assertUnavailable(chain.base.await(sendRequest.get()));
+
+        chain.base.start("x");
+        chain.base.runForMs(10_000);
+        chain.base.await(sendRequest.get()).getValue();
+        assertThat(chain.getReservation("m1").getPhase()).isEqualTo(isGroup ? Phase.CONFIRMED : Phase.REFUSED);
+    }
+
     /** b has committed the first attempt, and the only other route is full when the retry is repeated. */
     @Test
     void retryThatHasMetItsLostHoldIsNotRefused() {
@@ -784,6 +828,30 @@ class DepositTest {
         assertThat(chain.listCredits("d1", "feed")).hasSize(1);
     }
 
+    /** The known issue recovery-46: the credits must not change. Only t has the deposit, and it is down when d0 resumes with force. */
+    @Test
+    void expectedFailureRecordOfAReturnedCarrierChangesThePresumedCredits() {
+        WriteOffScenario chain = new WriteOffScenario();
+        chain.reserve("feed", chain.createRequest(0));
+        Snapshot backup = chain.base.createSnapshot("d0");
+        chain.base.stop("d1");
+        chain.writeOff("d0", "d1");
+        long presumedCreditMicros = chain.getReservation("feed").getHops(0).getCreditMicros();
+        chain.base.runForMs(10_000);
+        chain.writeOff("d2", "d1");
+        chain.base.stop("d0");
+        chain.restart("d1");
+
+        chain.base.restore("d0", backup);
+        chain.base.stop("t");
+        chain.restart("d0");
+        chain.base.start("t");
+        chain.base.runForMs(20_000);
+
+        assertThat(chain.getReservation("feed").getPhase()).isEqualTo(Phase.RELEASED);
+        assertThat(chain.getReservation("feed").getHops(0).getCreditMicros()).isLessThan(presumedCreditMicros);
+    }
+
     /** The site has capacity for only one of the two reservations. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -842,6 +910,34 @@ class DepositTest {
 
         assertThat(chain.getReservation("feed").getPhase()).isEqualTo(Phase.RELEASED);
         assertThat(chain.getReservation("again").getPhase()).isEqualTo(Phase.CONFIRMED);
+    }
+
+    /** The known issue recovery-48: "feed" must return as released. The site has capacity for only one of the two reservations. */
+    @Test
+    void expectedFailureOriginThatHasLostItsPendingReleaseKeepsTheConflict() {
+        WriteOffScenario chain = new WriteOffScenario();
+        chain.base.changeConfig(
+                "d0", ConfigChange.newBuilder().setAddSite(FederationSpec.createCapacity("stadium", 5_000)));
+        Snapshot backup = chain.base.createSnapshot("d0");
+        ReservationRequest.Builder request = chain.createRequest(600).setSource("stadium");
+        chain.reserve("feed", request);
+        chain.base.stop("d1");
+        chain.startRelease("feed");
+        assertThat(chain.reserve("again", request.setPath(WriteOffScenario.BYPASS_PATH))
+                        .getPhase())
+                .isEqualTo(Phase.CONFIRMED);
+
+        chain.base.restore("d0", backup);
+        chain.restart("d0");
+        chain.base.start("d1");
+        chain.base.runForMs(20_000);
+
+        assertUnavailable(chain.base.await(chain.startRelease("feed")));
+        RecoveryReport report = chain.base.getRecovery("d0");
+        assertThat(report.conflicts())
+                .singleElement()
+                .matches(conflict -> conflict.reservationId().endsWith("/feed"));
+        assertThat(report.blockedLinks()).contains("stadium");
     }
 
     @Test
