@@ -11,3 +11,6 @@
 **Fix.** If the primary stops before the feed's end, `ReleaseHistory.hasCancelledEnd` lists the released reservations of that feed's interval, and takes the cause of the last release.
 
 **Test.** `SyncIT.keepsTheHistoryOfRowsAfterTheirEnd`.
+
+**A regression,** which a model tester of this fix found: after the release of running extra time, `extend` failed, because its delivered seconds counted as a cancelled end.
+`hasCancelledEnd` now ignores a release that has ended the feed. `SyncIT.extendsAFeedWhoseRunningExtraTimeWasReleased` failed before that.

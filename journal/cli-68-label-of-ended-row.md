@@ -11,3 +11,6 @@
 **Fix.** An edit of the labels becomes a revision of only the labels. The limits and the backup of an ended feed stay, since nothing is bought any more.
 
 **Test.** `SyncIT.keepsTheHistoryOfRowsAfterTheirEnd`.
+
+**A regression,** which a model tester of this fix found: with `--overwrite`, the revision also reset the own values of the ended backup, and so got 400 together with its group.
+The backup of an ended feed now keeps them. `SyncIT.overwritesOnlyTheLabelsOfAnEndedRow` failed before that.

@@ -11,3 +11,6 @@
 **Cost.** One more read for each feed of such a quote. One feed with a released part blocks Extend all, and the console cannot extend a lone backup, as `extend` does.
 
 **Test.** `StaleViewScenarios.buysNoReleasedPrimaryWithAnExtension`. The page's call of `quote`, on real processes, got 200 before the fix and gets 409 with it.
+
+**A remainder,** which a model tester of this fix found: the check skipped a feed that had just ended. The console and `extend` now share `ReleaseHistory.hasCancelledTime`.
+The tester's script on real processes failed before that. `SyncIT.keepsTheHistoryOfRowsAfterTheirEnd` covers that method for an ended feed; no browser test does.

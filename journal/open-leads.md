@@ -23,4 +23,6 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 | Operations | `reconcile` does not check whether a side is recovering. An interrupted `token revoke` may leave the token in `cluster.json`. |
 | Checks | `history_check.py` of the original reproductions reported a few violations of B2, S14, M13, F20 and D5 around rollbacks and write-offs, which were not traced. Several of its other rules are outdated. |
 | Guards | Reads of a group without members bypass `LargeLoadQueue`, since `GroupHandler.answerStored` prefetches only its members' feeds. The simulation shows that, but no stall showed on real processes: during 3,000 such reads, with two feeds of 511 reservations, another customer's slowest setup took 0.42 s, without an election (one run). Prefetching the feeds of `changes` too should close it. |
-| Console | Extend does not check a feed that has just ended for a released primary, as `extend` does with `hasCancelledEnd`. |
+| Feeds | A fuzzer twice saw a `replaces` change the interval unexpectedly, which was not traced. Releasing the running extra time of both legs clears `backup`, so the next `extend` buys none. |
+| Money | After a transit domain had written off both neighbours, and both had returned, the origin stated a lower credit for the downstream one than its ledger, apparently by an outage. |
+| Guards | When a leader at its connection limit evicts one idle forwarding connection, the follower closes its other idle ones, and may get no slot back. |

@@ -155,10 +155,8 @@ public final class ExtendCommand extends CustomerCommand {
     private boolean hasCancelledPrimary(FederationClient federation, Feed feed) {
         BrokerClient origin = federation.getClient(feed.origin());
         ReleaseHistory history = historiesByOrigin.computeIfAbsent(feed.origin(), _ -> new ReleaseHistory(origin));
-        boolean hasCancelledTime = Lookups.isUnfinished(feed)
-                ? history.hasCancelledGap(feed) || history.hasLoneEarlierBackup(feed)
-                : !feed.isReleased() && feed.backup() && history.hasCancelledEnd(feed);
-        if (!hasCancelledTime || origin.getRevision(feed.feedId(), name).isPresent()) {
+        if (!history.hasCancelledTime(feed)
+                || origin.getRevision(feed.feedId(), name).isPresent()) {
             return false;
         }
         if (RowFeeds.hasPrimary(feed) || Lookups.listBookedParts(feed, true).isEmpty()) {

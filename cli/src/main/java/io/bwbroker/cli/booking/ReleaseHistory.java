@@ -91,6 +91,13 @@ public final class ReleaseHistory {
         return streamParts(feed).filter(part -> !part.isBooked() && part.replacedBy() == null && !hasTermination(part));
     }
 
+    /** Returns whether an extension of {@code feed} would buy time that its customer has released, or release the backup of such time. */
+    public boolean hasCancelledTime(Feed feed) {
+        return Lookups.isUnfinished(feed)
+                ? hasCancelledGap(feed) || hasLoneEarlierBackup(feed)
+                : !feed.isReleased() && feed.backup() && hasCancelledEnd(feed);
+    }
+
     /** Returns whether a revision of {@code feed} would release a backup that alone carries the time of a cancelled primary. */
     public boolean hasLoneEarlierBackup(Feed feed) {
         return Lookups.listBookedParts(feed, true).stream()
@@ -122,6 +129,8 @@ public final class ReleaseHistory {
         }
         List<Reservation> released = fetchReleasedParts(origin, feed, "primary").stream()
                 .filter(part -> part.end().isAfter(coveredEnd) && !isDelivered(part))
+                // A release that has ended the feed leaves only delivered time in its interval.
+                .filter(part -> part.releasedAt() == null || part.releasedAt().isBefore(feed.end()))
                 .toList();
         return !released.isEmpty() && !isLastTerminated(released);
     }

@@ -2,7 +2,6 @@ package io.bwbroker.cli.console;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.bwbroker.cli.booking.Lookups;
 import io.bwbroker.cli.booking.ReleaseHistory;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.BrokerException;
@@ -123,7 +122,10 @@ record Purchases(Viewer viewer, FeedIndex index) {
         BrokerClient client = viewer.requireOrigin(key.origin());
         Quote quote = client.quoteRevision(key.feedId(), revision);
         boolean isExtension = row.getObject("revision").hasField("extend_s");
-        if (isExtension && hasCancelledTime(client, key.feedId())) {
+        if (isExtension
+                && client.getFeed(key.feedId())
+                        .filter(new ReleaseHistory(client)::hasCancelledTime)
+                        .isPresent()) {
             throw new HttpException(
                     409,
                     "A part of %s was released, and the extension would buy it again or release its backup. Complete the feed with Change, or extend one leg with reserve --extends."
@@ -135,14 +137,6 @@ record Purchases(Viewer viewer, FeedIndex index) {
         }
         return new Member(
                 key.origin(), key.feedId(), null, revision, quote, computeRunningMicros(client, key.feedId(), quote));
-    }
-
-    private static boolean hasCancelledTime(BrokerClient client, String feedId) {
-        ReleaseHistory history = new ReleaseHistory(client);
-        return client.getFeed(feedId)
-                .filter(Lookups::isUnfinished)
-                .filter(feed -> history.hasCancelledGap(feed) || history.hasLoneEarlierBackup(feed))
-                .isPresent();
     }
 
     static long getCreditMicros(Quote quote) {

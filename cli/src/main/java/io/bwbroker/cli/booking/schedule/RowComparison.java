@@ -465,8 +465,10 @@ final class RowComparison {
                 findOwner(feed),
                 AppliedRow.of(row, RowLabel.getLineage(feed.mergeLabels()), true)
                         .withBaselineAndTrailer(computeBaseline(row, target, base, shift), schedule.trailer()));
-        return new Decision(
-                row, new Step(row, labelled, createBackupTarget(labelled, feed), feed, repairs), List.of(), releases);
+        // Only the labels of an ended feed can change.
+        ScheduleRow backupTarget =
+                Lookups.isUnfinished(feed) ? createBackupTarget(labelled, feed) : labelled.withBackupValues(feed);
+        return new Decision(row, new Step(row, labelled, backupTarget, feed, repairs), List.of(), releases);
     }
 
     /** Returns {@link RowLabel#baseline} for a feed that has {@code shift} once it equals {@code target}, which continues {@code feed}. */

@@ -898,6 +898,39 @@ class SyncIT extends SyncFixture {
     }
 
     @Test
+    void extendsAFeedWhoseRunningExtraTimeWasReleased() throws Exception {
+        Instant start = Instant.now().truncatedTo(SECONDS);
+        Instant end = start.plusSeconds(15);
+        runCommand(0, "book " + writeFile("cut", "cut,west-1,studio,6," + start + "," + end + ",yes,m1"));
+        runCommand(0, "extend extra cut --duration 30m");
+        Thread.sleep(Duration.between(Instant.now(), end.plusSeconds(2)));
+        runCommand(0, "release cut:extra");
+        Thread.sleep(Duration.ofSeconds(2));
+
+        runCommand(0, "extend penalties cut --duration 10m");
+
+        assertThat(getFeed("cut").reservations())
+                .filteredOn(part -> "active".equals(part.state()))
+                .extracting(Reservation::role)
+                .containsExactlyInAnyOrder("primary", "backup");
+    }
+
+    @Test
+    void overwritesOnlyTheLabelsOfAnEndedRow() throws Exception {
+        Instant start = Instant.now().truncatedTo(SECONDS);
+        Instant end = start.plusSeconds(15);
+        String row = "over,west-1,studio,6," + start + "," + end + ",yes,";
+        runCommand(0, "book " + writeFile("over", row + "m1"));
+        getWest().reviseFeed("over", "smaller", FeedRevision.EMPTY.withBackupMbps(3000L));
+        Thread.sleep(Duration.between(Instant.now(), end.plusSeconds(2)));
+
+        runCommand(0, "book " + writeFile("over", row + "m2") + " --sync --yes --overwrite");
+
+        assertThat(getFeed("over").labels()).containsEntry("match", "m2");
+        assertThat(getFeed("over").backupMbps()).isEqualTo(3000);
+    }
+
+    @Test
     void buysNoReleasedPrimaryAfterTheTerminationOfItsBackup() throws Exception {
         runSync(0, "", addBackup(createRow("lone")));
         runCommand(0, "release lone --reservation");
