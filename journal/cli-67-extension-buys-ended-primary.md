@@ -14,3 +14,5 @@
 
 **A regression,** which a model tester of this fix found: after the release of running extra time, `extend` failed, because its delivered seconds counted as a cancelled end.
 `hasCancelledEnd` now ignores a release that has ended the feed. `SyncIT.extendsAFeedWhoseRunningExtraTimeWasReleased` failed before that.
+That repair first ignored every release at or after the feed's end, so a further tester made `extend` buy a primary that was released just after it. It now ignores only a part that
+outlasts the feed. `SyncIT.extendsNoPrimaryThatWasReleasedAfterItsEnd` failed before that.

@@ -26,3 +26,4 @@ Model testers saw these once or read them in the code. None has a reproduction, 
 | Feeds | A fuzzer twice saw a `replaces` change the interval unexpectedly, which was not traced. Releasing the running extra time of both legs clears `backup`, so the next `extend` buys none. |
 | Money | After a transit domain had written off both neighbours, and both had returned, the origin stated a lower credit for the downstream one than its ledger, apparently by an outage. |
 | Guards | When a leader at its connection limit evicts one idle forwarding connection, the follower closes its other idle ones, and may get no slot back. |
+| Feeds | If a `replaces` has also changed `mbps`, a feed that takes the time left behind keeps the new bandwidth. One quote for a running feed was 5% above its cost. |

@@ -129,10 +129,17 @@ public final class ReleaseHistory {
         }
         List<Reservation> released = fetchReleasedParts(origin, feed, "primary").stream()
                 .filter(part -> part.end().isAfter(coveredEnd) && !isDelivered(part))
-                // A release that has ended the feed leaves only delivered time in its interval.
-                .filter(part -> part.releasedAt() == null || part.releasedAt().isBefore(feed.end()))
+                .filter(part -> !isCutAtEnd(part, feed))
                 .toList();
         return !released.isEmpty() && !isLastTerminated(released);
+    }
+
+    /** Returns whether the release of the running {@code part} has ended {@code feed}, whose interval then has only its delivered time. */
+    private static boolean isCutAtEnd(Reservation part, Feed feed) {
+        Instant releasedAt = part.releasedAt();
+        return releasedAt != null
+                && !releasedAt.isBefore(feed.end())
+                && part.end().isAfter(feed.end());
     }
 
     /** Returns the reservations with {@code role} in the interval of {@code feed} that were released without a replacement. */

@@ -916,6 +916,22 @@ class SyncIT extends SyncFixture {
     }
 
     @Test
+    void extendsNoPrimaryThatWasReleasedAfterItsEnd() throws Exception {
+        Instant start = Instant.now().truncatedTo(SECONDS);
+        Instant end = start.plusSeconds(15);
+        runCommand(0, "book " + writeFile("after", "after,west-1,studio,6," + start + "," + end + ",yes,m1"));
+        Thread.sleep(Duration.between(Instant.now(), end.plusSeconds(2)));
+        getWest().release("after");
+
+        runCommand(0, "extend extra after --duration 10m");
+
+        assertThat(getFeed("after").reservations())
+                .filteredOn(part -> "active".equals(part.state()))
+                .extracting(Reservation::role)
+                .containsExactly("backup");
+    }
+
+    @Test
     void overwritesOnlyTheLabelsOfAnEndedRow() throws Exception {
         Instant start = Instant.now().truncatedTo(SECONDS);
         Instant end = start.plusSeconds(15);
