@@ -482,12 +482,17 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void getOutage(String id, Consumer<Reply<Outage>> callback) {
-        handleGatedCall(callback, (leader, call) -> leader.outages.getOutage(id, call));
+        handleGatedCall(callback, (leader, call) -> {
+            leader.guard.checkPhase(RecoveryPhase.COLLECTED);
+            leader.outages.getOutage(id, call);
+        });
     }
 
     @Override
     public void withdrawOutage(String actor, String id, Consumer<Reply<Boolean>> callback) {
         handleGatedCall(callback, (leader, call) -> {
+            // A deposit that returns later would declare the outage again.
+            leader.guard.checkPhase(RecoveryPhase.COLLECTED);
             call.awaitDepositIf(_ -> true);
             leader.outages.withdrawOutage(actor, id, call);
         });

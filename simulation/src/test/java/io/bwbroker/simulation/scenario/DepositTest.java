@@ -989,6 +989,34 @@ class DepositTest {
                 .isEqualTo(Reply.Kind.NOT_FOUND);
     }
 
+    /** With {@code isRepeated}, the withdrawal would end only the second declaration, and the deposit would return the first. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withdrawalWaitsForTheDepositOfItsOutage(boolean isRepeated) {
+        Snapshot backup = scenario.createSnapshot("a");
+        declareOutage();
+        scenario.stop("d0");
+        scenario.stop("z");
+        scenario.restore("a", backup);
+        scenario.start("a");
+        scenario.runForMs(1_000);
+        if (isRepeated) {
+            declareOutage();
+        }
+        Supplier<ClientCall<Outage>> read =
+                () -> deposits.callBroker("a", (broker, callback) -> broker.getOutage("cut", callback));
+        Supplier<ClientCall<Boolean>> withdrawal = () ->
+                deposits.callBroker("a", (broker, callback) -> broker.withdrawOutage("operator", "cut", callback));
+
+        assertThat(RestoreTest.getFailureKind(withdrawal.get())).isEqualTo(Reply.Kind.UNAVAILABLE);
+        assertThat(RestoreTest.getFailureKind(read.get())).isEqualTo(Reply.Kind.UNAVAILABLE);
+
+        scenario.startAndResume("d0", "z");
+        scenario.runForMs(3_000);
+        assertThat(withdrawal.get().getValue()).isTrue();
+        assertThat(RestoreTest.getFailureKind(read.get())).isEqualTo(Reply.Kind.NOT_FOUND);
+    }
+
     @Test
     void outageSurvivesTheRestoreOfItsOwner() {
         Snapshot backup = scenario.createSnapshot("a");
