@@ -901,15 +901,15 @@ class SyncIT extends SyncFixture {
     void extendsAFeedWhoseRunningExtraTimeWasReleased() throws Exception {
         Instant start = Instant.now().truncatedTo(SECONDS);
         Instant end = start.plusSeconds(15);
-        runCommand(0, "book " + writeFile("cut", "cut,west-1,studio,6," + start + "," + end + ",yes,m1"));
-        runCommand(0, "extend extra cut --duration 30m");
+        runCommand(0, "book " + writeFile("stopped", "stopped,west-1,studio,6," + start + "," + end + ",yes,m1"));
+        runCommand(0, "extend extra stopped --duration 30m");
         Thread.sleep(Duration.between(Instant.now(), end.plusSeconds(2)));
-        runCommand(0, "release cut:extra");
+        runCommand(0, "release stopped:extra");
         Thread.sleep(Duration.ofSeconds(2));
 
-        runCommand(0, "extend penalties cut --duration 10m");
+        runCommand(0, "extend penalties stopped --duration 10m");
 
-        assertThat(getFeed("cut").reservations())
+        assertThat(getFeed("stopped").reservations())
                 .filteredOn(part -> "active".equals(part.state()))
                 .extracting(Reservation::role)
                 .containsExactlyInAnyOrder("primary", "backup");
