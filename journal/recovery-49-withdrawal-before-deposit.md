@@ -9,6 +9,7 @@
 
 **Fix.** `GET` and `DELETE` of an outage wait for the end of the scans, as a termination does. `PUT` does not.
 
-**Cost and limit.** Beside a dead neighbour, a restored domain cannot withdraw an outage before `resume --force`. After that, a deposit that only the dead neighbour has can still return an outage.
+**Cost and limit.** Beside a dead neighbour, a restored domain cannot withdraw an outage before `resume --force`. After that, a deposit that only the dead neighbour has can still return an outage,
+which is open: `DepositTest.expectedFailureOutageReturnsAfterItsWithdrawalGotNotFound`.
 
 **Test.** `DepositTest.withdrawalWaitsForTheDepositOfItsOutage` failed in both cases before the fix.

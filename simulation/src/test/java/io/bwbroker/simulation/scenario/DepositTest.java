@@ -1018,6 +1018,28 @@ class DepositTest {
     }
 
     @Test
+    void expectedFailureOutageReturnsAfterItsWithdrawalGotNotFound() {
+        Snapshot backup = scenario.createSnapshot("a");
+        Outage outage = declareOutage();
+        scenario.stop("d0");
+        scenario.stop("z");
+        scenario.restore("a", backup);
+        scenario.start("a");
+        scenario.runForMs(3_000);
+        scenario.await(scenario.checker.resume("a", /* force= */ true)).getValue();
+        ClientCall<Boolean> withdrawal =
+                deposits.callBroker("a", (broker, callback) -> broker.withdrawOutage("operator", "cut", callback));
+
+        scenario.startAndResume("d0", "z");
+        scenario.runForMs(3_000);
+
+        assertThat(RestoreTest.getFailureKind(withdrawal)).isEqualTo(Reply.Kind.NOT_FOUND);
+        assertThat(deposits.<Outage>callBroker("a", (broker, callback) -> broker.getOutage("cut", callback))
+                        .getValue())
+                .isEqualTo(outage);
+    }
+
+    @Test
     void outageSurvivesTheRestoreOfItsOwner() {
         Snapshot backup = scenario.createSnapshot("a");
         Outage expected = declareOutage();
