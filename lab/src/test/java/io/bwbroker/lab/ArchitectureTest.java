@@ -38,8 +38,10 @@ class ArchitectureTest {
     /** Every package, lowest first. A package may import only earlier ones, so there is no cycle. */
     private static final List<String> LAYERS = List.of("""
             core.api core.model.names core.model.codec core.model.store core.model.calendar core.model.routing core.model.tariff
-                core.model.ledger core.model.feed core.admission core.config core.state core.signalling core.origin core.disruption core.recovery
-                core.broker core.broker.warmup
+                core.model.ledger core.model.feed core.admission core.config core.state core.signalling
+                core.origin.flow core.origin.routing core.origin.feeds core.origin.requests core.origin.attempts core.origin.negotiation
+                core.origin.releases core.origin.transactions core.origin.reroutes core.origin.calls core.origin.rebuild core.origin
+                core.disruption core.recovery core.broker core.broker.warmup
             raft.storage raft.log raft.replica
             node.json node.config node.documents node.security node.network node.peer node.http.transport node.http
                 node.http.listing node.reconcile node.backup node.routes.metrics node.routes node

@@ -20,13 +20,12 @@ import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.MemoryStore;
-import io.bwbroker.core.origin.Coordinator;
-import io.bwbroker.core.origin.CustomerHandler;
-import io.bwbroker.core.origin.DisruptionRecorder;
-import io.bwbroker.core.origin.FeedHandler;
-import io.bwbroker.core.origin.GroupHandler;
-import io.bwbroker.core.origin.PendingCalls;
-import io.bwbroker.core.origin.PendingCalls.PendingCall;
+import io.bwbroker.core.origin.Origin;
+import io.bwbroker.core.origin.calls.CustomerHandler;
+import io.bwbroker.core.origin.calls.FeedHandler;
+import io.bwbroker.core.origin.calls.GroupHandler;
+import io.bwbroker.core.origin.flow.PendingCalls;
+import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.recovery.CallGuard;
 import io.bwbroker.core.recovery.RecoveryPhase;
 import io.bwbroker.core.recovery.RollbackGuard;
@@ -204,32 +203,26 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 this::onDomainRecovered,
                 this::restartHandlers);
         CallGuard guard = recovery.getCallGuard();
-        Coordinator coordinator = recovery.getCoordinator();
-        CustomerHandler customers = new CustomerHandler(state, log, reader, environment, coordinator);
+        Origin origin = recovery.getOrigin();
+        CustomerHandler customers = origin.getCustomerHandler();
         BooleanSupplier admitting = () -> guard.hasReached(RecoveryPhase.ADMITTING);
         NoticeSender notices = new NoticeSender(
                 state,
                 reader,
                 environment,
-                new DisruptionRecorder(
-                        state,
-                        log,
-                        reader,
-                        clockGuard,
-                        coordinator,
-                        admitting,
-                        () -> guard.hasReached(RecoveryPhase.COMPLETE)),
+                origin.createDisruptionRecorder(admitting, () -> guard.hasReached(RecoveryPhase.COMPLETE)),
                 () -> guard.hasReached(RecoveryPhase.COLLECTED),
                 admitting);
         TerminationHandler terminations =
-                new TerminationHandler(state, reader, environment, coordinator.getParticipant(), notices);
+                new TerminationHandler(state, reader, environment, origin.getParticipant(), notices);
         OutageHandler outages = new OutageHandler(state, reader, environment, configChanges, notices);
-        coordinator.addResumeListener(terminations::resumeTerminations);
+        origin.getResumer().addResumeListener(terminations::resumeTerminations);
         // A recovery may have returned releases that a connected neighbour has missed.
-        coordinator.addResumeListener(() -> sessions.listConnected().forEach(terminations::onNeighbourConnected));
-        coordinator.addResumeListener(outages::resumeAnnouncements);
-        coordinator.getParticipant().setOverlapListener(outages::announceToReplacement);
-        GroupHandler groups = new GroupHandler(log, coordinator, customers);
+        origin.getResumer()
+                .addResumeListener(() -> sessions.listConnected().forEach(terminations::onNeighbourConnected));
+        origin.getResumer().addResumeListener(outages::resumeAnnouncements);
+        origin.getParticipant().setOverlapListener(outages::announceToReplacement);
+        GroupHandler groups = origin.getGroupHandler();
         leadership = new Leadership(
                 log,
                 scheduler,
@@ -237,10 +230,10 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 new PendingCalls(log, scheduler, recovery.getDepositProgress()),
                 recovery,
                 guard,
-                coordinator.getParticipant(),
+                origin.getParticipant(),
                 customers,
                 groups,
-                new FeedHandler(coordinator, customers, groups),
+                origin.getFeedHandler(),
                 new OperatorHandler(state, log, environment, configChanges, reader, notices.getRelayedOutages()),
                 notices,
                 outages,

@@ -7,7 +7,7 @@ import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.config.ConfigEditor;
 import io.bwbroker.core.disruption.RelayedOutages;
-import io.bwbroker.core.origin.PendingCalls.PendingCall;
+import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.state.ConfigChanges;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;

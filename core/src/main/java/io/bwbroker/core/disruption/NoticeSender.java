@@ -7,7 +7,7 @@ import io.bwbroker.core.model.codec.DecodedAttempt;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.OutageList;
 import io.bwbroker.core.model.names.Identifiers;
-import io.bwbroker.core.origin.DisruptionRecorder;
+import io.bwbroker.core.origin.reroutes.DisruptionRecorder;
 import io.bwbroker.core.signalling.SignalValidator;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.Outbox;

@@ -13,7 +13,7 @@ import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.Page;
 import io.bwbroker.core.model.store.StoreKeys.Table;
-import io.bwbroker.core.origin.PendingCalls.PendingCall;
+import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;

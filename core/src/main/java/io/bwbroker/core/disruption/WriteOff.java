@@ -5,7 +5,7 @@ import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.ledger.Borders;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.store.StoreKeys.Table;
-import io.bwbroker.core.origin.PendingCalls.PendingCall;
+import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.Sweep;

@@ -7,7 +7,7 @@ import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
-import io.bwbroker.core.origin.DepositRebuilder;
+import io.bwbroker.core.origin.rebuild.DepositRebuilder;
 import io.bwbroker.core.signalling.ReceiptSealer;
 import io.bwbroker.core.signalling.ReservationReceipts;
 import io.bwbroker.core.state.ConfigChanges;

@@ -10,7 +10,7 @@ import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.Projections;
 import io.bwbroker.core.model.routing.Topology;
-import io.bwbroker.core.origin.ReservationRebuilder;
+import io.bwbroker.core.origin.rebuild.ReservationRebuilder;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DecisionFactory;

@@ -6,7 +6,7 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.store.StoreKeys;
-import io.bwbroker.core.origin.ReservationRebuilder;
+import io.bwbroker.core.origin.rebuild.ReservationRebuilder;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.CommitReceipt;

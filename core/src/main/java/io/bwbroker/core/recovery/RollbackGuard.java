@@ -7,10 +7,9 @@ import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.model.codec.AttemptSignal;
-import io.bwbroker.core.origin.Coordinator;
-import io.bwbroker.core.origin.DepositProgress;
-import io.bwbroker.core.origin.DepositRebuilder;
-import io.bwbroker.core.origin.ReservationRebuilder;
+import io.bwbroker.core.origin.Origin;
+import io.bwbroker.core.origin.flow.DepositProgress;
+import io.bwbroker.core.origin.rebuild.ReservationRebuilder;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.signalling.SignalFilter;
 import io.bwbroker.core.state.ClockGuard;
@@ -41,7 +40,7 @@ public final class RollbackGuard implements SignalFilter {
     private final LeaderLog log;
     private final BrokerEnvironment environment;
     private final ClockGuard clockGuard;
-    private final Coordinator coordinator;
+    private final Origin origin;
     private final SessionTable sessions;
     private final StartupGate gate;
     private final PositionExchange positions;
@@ -83,15 +82,15 @@ public final class RollbackGuard implements SignalFilter {
         this.sessions = sessions;
         dropOwnHoldsIfSuspended();
         this.clockGuard = clockGuard;
-        coordinator = new Coordinator(state, log, reader, scheduler, clockGuard, environment, options, this);
-        Participant participant = coordinator.getParticipant();
+        origin = new Origin(state, log, reader, scheduler, clockGuard, environment, options, this);
+        Participant participant = origin.getParticipant();
         BorderChannel channel = new BorderChannel(environment, clockGuard);
         BorderRecords records = new BorderRecords(state.getDomainId(), state.getHeader());
         RecoveredReplacements replacements = new RecoveredReplacements(state, log);
-        ReservationRebuilder reservations = new ReservationRebuilder(coordinator);
+        ReservationRebuilder reservations = origin.createReservationRebuilder();
         RecoveredGroups groups = new RecoveredGroups(log, environment, records, reservations);
         DelayedEvents events = new DelayedEvents(reader);
-        coordinator.addResumeListener(() -> {
+        origin.getResumer().addResumeListener(() -> {
             if (state.getHeaderView().getRecoveredCount() > 0) {
                 events.publishRemainingEvents();
             }
@@ -112,7 +111,7 @@ public final class RollbackGuard implements SignalFilter {
         depositSender = new DepositSender(state, reader, channel, records.sealer(), sessions);
         ConfigChanges configChanges = new ConfigChanges(state, log, clockGuard, environment);
         DepositAdopter deposits = new DepositAdopter(
-                state, log, configChanges, records.sealer(), new DepositRebuilder(coordinator), depositSender, adopter);
+                state, log, configChanges, records.sealer(), origin.createDepositRebuilder(), depositSender, adopter);
         depositKeeper = new DepositKeeper(reader, channel, options.maxDepositBytes());
 
         gate = new StartupGate(log, scheduler, channel, sessions, neighbours);
@@ -177,8 +176,8 @@ public final class RollbackGuard implements SignalFilter {
         return positionBarrier;
     }
 
-    public Coordinator getCoordinator() {
-        return coordinator;
+    public Origin getOrigin() {
+        return origin;
     }
 
     /** @param verified whether this node has run ever since a leader had a verified state, so that no rollback can lie between */
@@ -323,7 +322,7 @@ public final class RollbackGuard implements SignalFilter {
             if (header.getIncarnation() != 0) {
                 gossip.addRecovery(state.getDomainId(), header.getIncarnation() + header.getRecoveredCount());
             }
-            coordinator.resumeOpenReservations(calls.hasReached(RecoveryPhase.ADMITTING), calls::mayBeRecovered);
+            origin.getResumer().resumeAll(calls.hasReached(RecoveryPhase.ADMITTING), calls::mayBeRecovered);
         }
     }
 

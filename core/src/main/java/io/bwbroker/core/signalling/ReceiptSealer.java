@@ -108,7 +108,7 @@ public final class ReceiptSealer {
     }
 
     /** Returns false for the release receipt of a transit domain on afa51d9, which is shorter than any later one. */
-    public static boolean hasVersion(ByteString sealed) {
+    private static boolean hasVersion(ByteString sealed) {
         return sealed.size() >= HEADER_BYTES + TAG_BYTES && sealed.byteAt(0) == VERSION;
     }
 

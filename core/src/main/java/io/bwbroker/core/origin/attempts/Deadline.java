@@ -1,0 +1,56 @@
+package io.bwbroker.core.origin.attempts;
+
+import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.state.ClockGuard;
+import io.bwbroker.core.state.Scheduler;
+
+/** When a request or a group is refused for lack of progress. Load must only delay it. See docs/overload.md. */
+public final class Deadline {
+    /** Ends a request that a neighbour keeps waiting, while the other domains still accept its times. */
+    private static final long MAX_AGE_MS = ClockGuard.MAX_SIGNAL_DELAY_S * 1000;
+
+    private final Scheduler scheduler;
+    private final RecentDelays recentDelays;
+    private final long startMs;
+    private long progressMs;
+    private boolean stalled;
+
+    public Deadline(Scheduler scheduler, RecentDelays recentDelays) {
+        this.scheduler = scheduler;
+        this.recentDelays = recentDelays;
+        this.startMs = scheduler.getMonotonicMs();
+        this.progressMs = startMs;
+    }
+
+    public long getAgeMs(long nowMs) {
+        return nowMs - startMs;
+    }
+
+    public void recordProgress() {
+        progressMs = scheduler.getMonotonicMs();
+        stalled = false;
+    }
+
+    /** Records that holds which are already a deadline old are in the way. */
+    public void recordStall() {
+        stalled = true;
+    }
+
+    public boolean hasPassed(long nowMs) {
+        if (getAgeMs(nowMs) >= MAX_AGE_MS || isOverdue(progressMs, nowMs)) {
+            return true;
+        }
+        // A hold lasts for a round trip and a half, so it gets twice the extension.
+        return stalled && isOverdue(startMs, nowMs) && nowMs - progressMs >= 2 * getExtensionMs(nowMs);
+    }
+
+    /** Returns whether a wait since {@code waitStartMs} is too long to be explained by the delays that the origin sees. */
+    public boolean isOverdue(long waitStartMs, long nowMs) {
+        return nowMs - waitStartMs >= Limits.DEADLINE_MS + getExtensionMs(nowMs);
+    }
+
+    /** It is bounded, so that an unanswered hold is still aborted within the 10 s of the third promise. */
+    private long getExtensionMs(long nowMs) {
+        return Math.min(2 * recentDelays.getMaxMs(nowMs), Limits.DEADLINE_MS);
+    }
+}

@@ -1,0 +1,44 @@
+package io.bwbroker.core.origin.attempts;
+
+import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.origin.feeds.Feeds;
+import java.time.Instant;
+
+/** Issues the sequence numbers of attempts, and the other values that must be unique at this origin. */
+public final class Sequences {
+    private static final long SEQUENCE_EPOCH_MS =
+            Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
+    private static final long SEQUENCES_PER_MS = 1000;
+    private static final long MAX_GROUP_ARRIVAL_LEAD_MS = 1000;
+
+    private final BrokerEnvironment environment;
+    private final Feeds feeds;
+    private long attemptCount;
+    private long lastGroupArrivalMs;
+
+    public Sequences(BrokerEnvironment environment, Feeds feeds) {
+        this.environment = environment;
+        this.feeds = feeds;
+        // A rollback makes a domain repeat its terms, but not its time.
+        this.attemptCount = Math.max(0, environment.getDomainTimeMs() - SEQUENCE_EPOCH_MS) * SEQUENCES_PER_MS;
+    }
+
+    public long takeSequence() {
+        return ++attemptCount;
+    }
+
+    /** Returns a time that no other group has, because two racing groups must differ in age. */
+    public long takeGroupArrivalMs() {
+        long timeMs = environment.getDomainTimeMs();
+        lastGroupArrivalMs = Math.abs(timeMs - lastGroupArrivalMs) < MAX_GROUP_ARRIVAL_LEAD_MS
+                ? Math.max(timeMs, lastGroupArrivalMs + 1)
+                : timeMs;
+        return lastGroupArrivalMs;
+    }
+
+    /** Returns an unused request ID for a reservation that the origin makes itself. */
+    public String createRequestId(String customer, String prefix) {
+        String requestId = prefix + takeSequence();
+        return feeds.findReservation(customer, requestId) == null ? requestId : createRequestId(customer, prefix);
+    }
+}

@@ -1,0 +1,119 @@
+package io.bwbroker.core.origin.flow;
+
+import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.proto.Reservation;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a request may start at its origin, before anything is recorded or held. See docs/overload.md. */
+public final class FlowControl {
+    /** An origin with fewer active requests causes no overload, so it ignores its windows. */
+    private static final int MIN_CONCURRENCY = 8;
+    /** Quotes have this fraction of the largest window of setups. */
+    private static final int QUOTE_WINDOW_DIVISOR = 4;
+
+    private final DomainState state;
+    private final Scheduler scheduler;
+    private final BrokerEnvironment environment;
+    private final BrokerOptions options;
+    private final Map<String, RequestQueue> setupQueuesByDestination = new HashMap<>();
+    private final Map<String, RequestQueue> quoteQueuesByDestination = new HashMap<>();
+    private final RefusalBudget refusalBudget = new RefusalBudget();
+    private int activeCount;
+
+    public FlowControl(DomainState state, Scheduler scheduler, BrokerEnvironment environment, BrokerOptions options) {
+        this.environment = environment;
+        this.state = state;
+        this.scheduler = scheduler;
+        this.options = options;
+    }
+
+    /**
+     * Returns a permit for {@code weight} setups, which the caller releases. Otherwise it returns null, and either sheds
+     * {@code call} or runs {@code retry} when its turn has come. A second call of this method then returns the permit.
+     */
+    public RequestQueue.@Nullable Permit admitSetups(
+            PendingCall<?> call, Reservation reservation, int weight, Runnable retry) {
+        RequestQueue.Permit permit = call.takePermit();
+        if (permit != null) {
+            return permit;
+        }
+        if (refusalBudget.isExhausted(reservation.getCustomer(), scheduler.getMonotonicMs())) {
+            call.fail(Reply.Kind.OVERLOADED, "too many requests of this customer were refused; nothing was recorded");
+            return null;
+        }
+        return getSetupQueue(findDestination(reservation)).admitRequest(call, reservation.getCustomer(), weight, retry);
+    }
+
+    /** Returns whether setups wait for any window. */
+    public boolean isCongested() {
+        return setupQueuesByDestination.values().stream().anyMatch(RequestQueue::hasWaiters);
+    }
+
+    /** On a busy machine, pacing and the wait for processors delay a round trip however small the window is. */
+    int getTargetDelayMs() {
+        return options.targetDelayMs() + 3 * environment.getPacingDelayMs();
+    }
+
+    public void countRefusal(String customer) {
+        refusalBudget.countRefusal(customer, scheduler.getMonotonicMs());
+    }
+
+    /** As {@link #admitSetups}, but the permit is released when {@code call} is answered. */
+    public RequestQueue.@Nullable Permit admitQuotes(
+            PendingCall<?> call, Reservation reservation, int weight, Runnable retry) {
+        RequestQueue.Permit permit = call.takePermit();
+        if (permit == null) {
+            permit = getQuoteQueue(findDestination(reservation))
+                    .admitRequest(call, reservation.getCustomer(), weight, retry);
+        }
+        if (permit != null) {
+            call.attachPermit(permit);
+        }
+        return permit;
+    }
+
+    /** Returns a permit at once, for setups that are already recorded: work in progress goes first. */
+    public RequestQueue.Permit admitRecordedSetups(Reservation reservation, int weight) {
+        return getSetupQueue(findDestination(reservation)).createPermit(reservation.getCustomer(), weight);
+    }
+
+    long getLocalTimeMs() {
+        return environment.getLocalTimeMs();
+    }
+
+    void addActiveCount(int change) {
+        activeCount += change;
+    }
+
+    boolean isBelowMinConcurrency() {
+        return activeCount < MIN_CONCURRENCY;
+    }
+
+    private RequestQueue getSetupQueue(String destination) {
+        RequestQueue queue = setupQueuesByDestination.get(destination);
+        if (queue == null) {
+            queue = new RequestQueue(scheduler, this, options.shedThreshold(), null);
+            setupQueuesByDestination.put(destination, queue);
+        }
+        return queue;
+    }
+
+    private RequestQueue getQuoteQueue(String destination) {
+        int maxWindowSize = Math.ceilDiv(options.shedThreshold(), QUOTE_WINDOW_DIVISOR);
+        return quoteQueuesByDestination.computeIfAbsent(
+                destination, _ -> new RequestQueue(scheduler, this, maxWindowSize, getSetupQueue(destination)));
+    }
+
+    /** The site of a recorded request may have left the directory. */
+    private String findDestination(Reservation reservation) {
+        String domain = state.getConfig().getTopology().findSiteDomain(reservation.getDestination());
+        return domain == null ? state.getDomainId() : domain;
+    }
+}

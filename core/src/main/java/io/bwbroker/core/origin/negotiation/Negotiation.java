@@ -1,0 +1,537 @@
+package io.bwbroker.core.origin.negotiation;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.codec.DecodedAttempt;
+import io.bwbroker.core.model.ledger.Billing;
+import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.ledger.Requests;
+import io.bwbroker.core.model.routing.Route;
+import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.origin.attempts.Deadline;
+import io.bwbroker.core.origin.attempts.Offers;
+import io.bwbroker.core.origin.attempts.OpenSignal;
+import io.bwbroker.core.origin.attempts.Operation;
+import io.bwbroker.core.origin.flow.RequestQueue;
+import io.bwbroker.core.origin.routing.RouteSearch;
+import io.bwbroker.core.signalling.ReplacementProofs;
+import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.AttemptContext;
+import io.bwbroker.proto.AttemptRecord;
+import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.Hop;
+import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Signal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tries routes for one request until it has an outcome or its deadline passes. It covers what a setup and a quote have
+ * in common: crankback after refusals, waiting for unreachable domains, and the price limit. A long search and the check
+ * of a backup route use {@code QUOTE}, which holds and records nothing.
+ */
+public abstract class Negotiation extends Operation {
+    private static final long MIN_UNREACHABLE_RETRY_MS = 100;
+    /** After this many refusals the next route will probably be refused too, so it is quoted before it is held. */
+    private static final int MAX_UNQUOTED_REFUSALS = 8;
+
+    private static final int MAX_EARLIER_REFUSALS = 16;
+
+    final Negotiations negotiations;
+
+    protected final Reservation reservation;
+    final RequestQueue.Permit permit;
+    final Deadline deadline;
+    private final RouteSearch search;
+    private final long startMs;
+    private final List<Refusal> earlierRefusals = new ArrayList<>();
+
+    /** The route being tried, or tried last. */
+    private Route route;
+
+    /** Set while the latest news of the request is that a domain could not be reached. */
+    private @Nullable Refusal unreachable;
+
+    /** The link on which holds were last in the way, and its owner. */
+    private @Nullable Refusal contention;
+
+    private @Nullable OpenSignal quote;
+    private boolean quotesFirst;
+
+    /** While {@code route} is a backup that is being quoted, the primary that follows. */
+    private @Nullable Route pendingPrimary;
+
+    private @Nullable Route availableBackup;
+    /** Whether the routes of the latest selection were unreachable a moment ago. */
+    private boolean recentlyUnreachable;
+
+    /** From then on each route is probed first. A hold would wait for the request's own aborted one, which counts as progress. */
+    private boolean allRoutesWereUnreachable;
+    /** Whether no other route would be admitted, so that a refusal of {@code route} is final. */
+    private boolean lastRoute;
+
+    private @Nullable AttemptRecord replacedAttemptRecord;
+    private int timerGeneration;
+
+    protected Negotiation(
+            Negotiations negotiations,
+            Reservation reservation,
+            RouteSearch search,
+            RequestQueue.Permit permit,
+            Deadline deadline) {
+
+        this.negotiations = negotiations;
+
+        this.reservation = startAtTakeover(reservation, negotiations.feeds.findReplaced(reservation));
+        this.search = search;
+        this.permit = permit;
+        this.deadline = deadline;
+        this.startMs = negotiations.scheduler.getMonotonicMs();
+        this.route = negotiations.getLocalRoute();
+    }
+
+    /** {@code old} stays charged until its replacement arrives, and a group or a new leader takes a later arrival time than the plan. */
+    private static Reservation startAtTakeover(Reservation planned, @Nullable Reservation old) {
+        long arrivalS = planned.getArrivalMs() / 1000;
+        if (old == null || arrivalS <= old.getStartS()) {
+            return planned;
+        }
+        long takeoverS = Math.min(arrivalS, Math.min(old.getEndS(), planned.getEndS() - 1));
+        return takeoverS > planned.getStartS()
+                ? planned.toBuilder().setStartS(takeoverS).build()
+                : planned;
+    }
+
+    /** Sends the first signal along the current route. */
+    protected abstract void tryRoute(boolean wasUnreachable);
+
+    /** Handles a quote of the current route that is within the price limit. */
+    protected abstract void onRouteAvailable(OpenSignal answered, List<Offer> offers);
+
+    /** Returns whether the outcome may be a refusal that its domains have not recorded. */
+    protected abstract boolean acceptsUnrecordedRefusal();
+
+    /** Handles a signal for an attempt that the subclass has created. */
+    protected void onAttemptSignal(Signal signal) {}
+
+    /** Ends the attempts that the subclass has created. */
+    protected void abandonAttempts() {}
+
+    /** Called periodically until the deadline. */
+    protected void checkAttempts(long nowMs) {}
+
+    protected boolean hasExpired(long nowMs) {
+        return deadline.hasPassed(nowMs);
+    }
+
+    /** {@code byOrigin} means that the refusal is the coordinator's own, so no domain has recorded it. */
+    protected abstract void finishRefused(Reservation refused, boolean byOrigin);
+
+    /** Returns what each attempt tells the domains, apart from the reservation that it replaces. */
+    protected AttemptContext getAttemptContext() {
+        return AttemptContext.getDefaultInstance();
+    }
+
+    /** Returns {@code local} with the reservations that other members of its group replace. */
+    protected LocalAttempt addReplacedAttempts(LocalAttempt local) {
+        return local;
+    }
+
+    /** Sees each refusal of a domain, before the next route is selected. */
+    protected void observeRefusal(Refusal refusal) {}
+
+    final void start() {
+        if (reservation.getRequest().hasReplaces()) {
+            replacedAttemptRecord = negotiations.resolver.findReplacedAttemptRecord(reservation);
+            if (replacedAttemptRecord == null) {
+                refuseRequest(
+                        createRefusal(
+                                        Refusal.Reason.POLICY,
+                                        "the reservation "
+                                                + reservation.getRequest().getReplaces()
+                                                + " was replaced or released first")
+                                .toBuilder()
+                                .setRule("already_replaced")
+                                .build(),
+                        true);
+                return;
+            }
+            // Only QUOTE returns the scopes of the prices, without which a reroute could end otherwise than the quote
+            // that has started it.
+            quotesFirst = reservation.getRequest().getReroute()
+                    && negotiations
+                            .feeds
+                            .getFeed(reservation)
+                            .feed()
+                            .containsRefusedReroutes(reservation.getRequest().getReplaces());
+        }
+        RouteSearch.Selection selection = selectRoute();
+        if (selection instanceof RouteSearch.Exhausted) {
+            refuseRequest(
+                    createRefusal(
+                            Refusal.Reason.NO_ROUTE,
+                            "no route leads to " + reservation.getDestination() + describeConstraint()),
+                    true);
+        } else {
+            followSelection(selection, false);
+        }
+    }
+
+    protected final Route getRoute() {
+        return route;
+    }
+
+    final long getStartMs() {
+        return startMs;
+    }
+
+    protected final void checkProgress(long nowMs) {
+        long ageMs = nowMs - startMs;
+        if (permit.isReleased()) {
+            // Only a quote loses its permit early: its call has been answered.
+            cancel();
+        } else if (hasExpired(nowMs)) {
+            refuseRequest(unreachable != null ? unreachable : createTimeoutRefusal(deadline.getAgeMs(nowMs)), true);
+        } else if (pendingPrimary != null && ageMs >= Limits.DEADLINE_MS / 2) {
+            // A backup that cannot be checked in time must not cost the primary.
+            search.abandonProtection();
+            tryNextRoute();
+        } else {
+            checkAttempts(nowMs);
+        }
+    }
+
+    @Override
+    public final void onSignal(Signal signal) {
+        permit.recordSignal();
+        switch (signal.getType()) {
+            case BUSY, QUEUED, OVERLOADED -> recordObstacle(signal);
+            default -> {}
+        }
+        if (quote == null) {
+            onAttemptSignal(signal);
+            return;
+        }
+        switch (signal.getType()) {
+            case CLEAR -> onQuoteClear(quote, signal);
+            case BLOCKED -> onRefusal(signal.getRefusal(), acceptsUnrecordedRefusal());
+            case UNREACHABLE -> onUnreachable(signal.getRefusal());
+            default -> {}
+        }
+    }
+
+    /** Starts a quote of the current route. No other attempt is in flight meanwhile. */
+    protected final void sendQuote() {
+        quote = new OpenSignal(negotiations.attempts, createAttempt(), Signal.Type.QUOTE);
+    }
+
+    /** Returns a new attempt on the current route, whose signals come to this operation. */
+    final LocalAttempt createAttempt() {
+        Attempt attempt = Attempt.newBuilder()
+                .setTerm(negotiations.log.getTerm())
+                .setSequence(negotiations.sequences.takeSequence())
+                .addAllDomains(route.domains())
+                .addAllLinks(route.links())
+                .setCustomer(reservation.getCustomer())
+                .setRequestId(reservation.getRequestId())
+                .setSource(reservation.getSource())
+                .setDestination(reservation.getDestination())
+                .setMbps(reservation.getMbps())
+                .setStartS(reservation.getStartS())
+                .setEndS(reservation.getEndS())
+                .setArrivalMs(reservation.getArrivalMs())
+                .build();
+        DecodedAttempt decoded = DecodedAttempt.encodeAtOrigin(attempt);
+        LocalAttempt local = new LocalAttempt(
+                decoded,
+                replacedAttemptRecord == null
+                        ? getAttemptContext()
+                        : ReplacementProofs.addProofs(
+                                        getAttemptContext().toBuilder(), replacedAttemptRecord, decoded.key())
+                                .addAllDisruptions(listReplacedDisruptions())
+                                .setKeepsPrice(true)
+                                .build());
+        negotiations.attempts.registerAttempt(local, this);
+        return addReplacedAttempts(local);
+    }
+
+    /** Routes around {@code refusal} if it can. Otherwise the request is refused, but only if the refusal is recorded. */
+    final void onRefusal(Refusal refusal, boolean recorded) {
+        markReachable();
+        negotiations.fullLinks.noteRefusal(refusal);
+        observeRefusal(refusal);
+        if (!lastRoute) {
+            deadline.recordProgress();
+            search.addRefusal(route, refusal);
+        }
+        routeAround(refusal, recorded);
+    }
+
+    final void onUnreachable(Refusal refusal) {
+        unreachable = refusal;
+        if (lastRoute) {
+            abandonRoute();
+            setTimer(getUnreachableRetryMs(), () -> tryRoute(true));
+        } else {
+            search.addUnreachableBorder(route, refusal.getDomain());
+            tryNextRoute();
+        }
+    }
+
+    /** Reports that the whole of the current route has answered {@code answered}, without a wait for other holds. */
+    final void recordRoundTrip(OpenSignal answered) {
+        long nowMs = negotiations.scheduler.getMonotonicMs();
+        long lastSendMs = answered.getLastSendMs();
+        // A prompt answer to a repeated signal means that the first was lost, which says nothing about load.
+        if (answered.getFirstSendMs() == lastSendMs || nowMs - lastSendMs >= permit.getTargetMs()) {
+            permit.recordRoundTrip(route, nowMs - answered.getFirstSendMs());
+        }
+        answered.recordAnswer(nowMs);
+    }
+
+    final void markReachable() {
+        unreachable = null;
+    }
+
+    /** Counts the route as refused, because the offers in {@code answer} exceed the price limit. */
+    final void refusePrice(Signal answer, boolean recorded) {
+        long maxPriceMicros = Requests.getPriceTerms(reservation).getMaxPriceMicros();
+        // Prices are learned one route at a time, and holds for that would fill the ledgers.
+        quotesFirst = true;
+        deadline.recordProgress();
+        search.addPriceRefusal(route, answer, maxPriceMicros);
+        routeAround(
+                createRefusal(
+                        Refusal.Reason.PRICE,
+                        "total_micros=" + Billing.sumPrices(answer.getOffersList()) + " exceeds max_price_micros="
+                                + maxPriceMicros),
+                recorded);
+    }
+
+    /** Returns the reservation with the current route and its prices. */
+    protected final Reservation.Builder createPricedOutcome(List<Offer> offers) {
+        return Offers.addPrices(createOutcome(), route.domains(), offers);
+    }
+
+    /** Runs {@code action} after {@code delayMs}, in place of any earlier timer. */
+    final void setTimer(long delayMs, Runnable action) {
+        int generation = ++timerGeneration;
+        negotiations.scheduler.schedule(delayMs, () -> {
+            if (generation == timerGeneration) {
+                action.run();
+            }
+        });
+    }
+
+    final void cancelTimer() {
+        timerGeneration++;
+    }
+
+    /** Ends the negotiation without an outcome. */
+    public final void cancel() {
+        abandonRoute();
+        negotiations.removeNegotiation(this);
+    }
+
+    private List<Disruption> listReplacedDisruptions() {
+        ByteString key = StoreKeys.createReservationKey(
+                reservation.getCustomer(), reservation.getRequest().getReplaces());
+        Reservation old = Objects.requireNonNull(negotiations.log.findReservation(key));
+        // The offer depends only on whether one overlaps, and the RELEASE brings them all.
+        return old.getDisruptionsList().stream()
+                .filter(outage -> Disruptions.overlaps(outage, old.getStartS(), old.getEndS()))
+                .limit(Disruptions.MAX_COUNT)
+                .toList();
+    }
+
+    private void recordObstacle(Signal signal) {
+        if (signal.getType() == Signal.Type.OVERLOADED) {
+            permit.recordOverload();
+        } else if (signal.hasRefusal()) {
+            contention = signal.getRefusal();
+        }
+        if (signal.getTransient()) {
+            deadline.recordProgress();
+        } else {
+            deadline.recordStall();
+        }
+    }
+
+    private Refusal createTimeoutRefusal(long ageMs) {
+        String detail = "no route was settled within " + ageMs + " ms";
+        Refusal blocking = contention;
+        return blocking == null || !route.domains().contains(blocking.getDomain())
+                ? createRefusal(Refusal.Reason.TIMEOUT, detail + ", after " + search.getRefusalCount() + " refusals")
+                : Refusal.newBuilder()
+                        .setReason(Refusal.Reason.TIMEOUT)
+                        .setDomain(blocking.getDomain())
+                        .setLink(blocking.getLink())
+                        .setDetail(detail + ": unresolved holds occupy " + blocking.getLink() + ", which "
+                                + blocking.getDomain() + " owns")
+                        .build();
+    }
+
+    private void onQuoteClear(OpenSignal answered, Signal answer) {
+        markReachable();
+        if (!Offers.isWithinPriceLimit(reservation, answer.getOffersList())) {
+            refusePrice(answer, acceptsUnrecordedRefusal());
+            return;
+        }
+        Route primary = pendingPrimary;
+        abandonRoute();
+        if (primary == null) {
+            onRouteAvailable(answered, answer.getOffersList());
+        } else {
+            availableBackup = route;
+            tryPrimary(primary);
+        }
+    }
+
+    private void routeAround(Refusal refusal, boolean recorded) {
+        RouteSearch.Selection selection = lastRoute ? new RouteSearch.Exhausted() : selectRoute();
+        boolean timeout = refusal.getReason() == Refusal.Reason.TIMEOUT;
+        if (selection instanceof RouteSearch.Exhausted || (timeout && selection instanceof RouteSearch.Incomplete)) {
+            lastRoute = true;
+            if (recorded) {
+                refuseRequest(refusal, refusal.getReason() == Refusal.Reason.PRICE);
+            } else if (quote != null) {
+                // The domains must have recorded the decisions that the client sees.
+                abandonRoute();
+                tryRoute(false);
+            }
+            return;
+        }
+        if (earlierRefusals.size() < MAX_EARLIER_REFUSALS) {
+            earlierRefusals.add(refusal.toBuilder()
+                    .clearOtherFullLinks()
+                    .clearAlternatives()
+                    .build());
+        }
+        abandonRoute();
+        boolean longSearch = search.getRefusalCount() >= MAX_UNQUOTED_REFUSALS;
+        quotesFirst |= longSearch;
+        if (longSearch
+                && refusal.getDomain().equals(negotiations.state.getDomainId())
+                && refusal.getReason() != Refusal.Reason.PRICE) {
+            // This domain's own refusals need no I/O, so the search would otherwise never yield the state thread.
+            setTimer(1, () -> followSelection(selection, false));
+        } else {
+            followSelection(selection, false);
+        }
+    }
+
+    /** All requests toward one destination together retry at most once a millisecond. */
+    private long getUnreachableRetryMs() {
+        return Math.clamp(permit.getActiveCount(), MIN_UNREACHABLE_RETRY_MS, Limits.DEADLINE_MS / 4);
+    }
+
+    private void tryNextRoute() {
+        abandonRoute();
+        followSelection(selectRoute(), false);
+    }
+
+    private void retryUnreachableRoutes() {
+        search.clearUnreachableBorders();
+        allRoutesWereUnreachable = true;
+        followSelection(selectRoute(), true);
+    }
+
+    private RouteSearch.Selection selectRoute() {
+        return search.selectRoute(negotiations.fullLinks::avoidsFullLinks);
+    }
+
+    private void followSelection(RouteSearch.Selection selection, boolean wasUnreachable) {
+        recentlyUnreachable = wasUnreachable || allRoutesWereUnreachable;
+        switch (selection) {
+            case RouteSearch.Candidate(Route primary, Route backup) -> {
+                if (backup == null || backup.equals(availableBackup)) {
+                    tryPrimary(primary);
+                } else {
+                    pendingPrimary = primary;
+                    route = backup;
+                    sendQuote();
+                }
+            }
+            case RouteSearch.Incomplete(String cause) ->
+                refuseRequest(
+                        createRefusal(
+                                Refusal.Reason.TIMEOUT,
+                                "the route search ended after " + search.getRefusalCount()
+                                        + " refusals although a route may remain: " + cause),
+                        true);
+            // Without a new refusal, only a change of the directory exhausts the routes.
+            case RouteSearch.Unreachable _, RouteSearch.Exhausted _ -> {
+                if (reservation.getRequest().getReroute()) {
+                    // The Rerouter retries in its next pass, and other feeds need its window meanwhile.
+                    refuseRequest(
+                            unreachable != null
+                                    ? unreachable
+                                    : createRefusal(Refusal.Reason.UNREACHABLE, "no remaining route is reachable"),
+                            true);
+                } else {
+                    setTimer(getUnreachableRetryMs(), this::retryUnreachableRoutes);
+                }
+            }
+        }
+    }
+
+    private void tryPrimary(Route primary) {
+        route = primary;
+        if (quotesFirst) {
+            sendQuote();
+        } else {
+            tryRoute(recentlyUnreachable);
+        }
+    }
+
+    /** Ends whatever is in flight on the current route. */
+    private void abandonRoute() {
+        cancelTimer();
+        abandonAttempts();
+        pendingPrimary = null;
+        if (quote != null) {
+            quote.close();
+            quote = null;
+        }
+    }
+
+    final void refuseRequest(Refusal refusal, boolean byOrigin) {
+        cancel();
+        Reservation.Builder refused =
+                createOutcome().setPhase(Reservation.Phase.REFUSED).setRefusal(refusal);
+        int refusingIndex = byOrigin ? 0 : route.domains().indexOf(refusal.getDomain());
+        int hopCount =
+                refusal.getReason() == Refusal.Reason.PRICE ? route.domains().size() : refusingIndex + 1;
+        for (int i = 0; i < hopCount; i++) {
+            refused.addHops(Hop.newBuilder().setDomain(route.domains().get(i)).setAdmitted(i != refusingIndex));
+        }
+        finishRefused(refused.build(), byOrigin);
+    }
+
+    private Reservation.Builder createOutcome() {
+        return reservation.toBuilder()
+                .clearPath()
+                .addAllPath(route.links())
+                .addAllEarlierRefusals(earlierRefusals)
+                .setMayShareLinks(reservation.getMayShareLinks() || search.hasRelaxedFixedRoute());
+    }
+
+    final Refusal createRefusal(Refusal.Reason reason, String detail) {
+        return Refusal.newBuilder()
+                .setReason(reason)
+                .setDomain(negotiations.state.getDomainId())
+                .setDetail(detail)
+                .build();
+    }
+
+    private String describeConstraint() {
+        ReservationRequest request = Requests.getEffective(reservation);
+        return request.hasDiverseFrom() || request.hasDiverseFromPath() ? " that is diverse from the other path" : "";
+    }
+}

@@ -1,0 +1,176 @@
+package io.bwbroker.core.origin.transactions;
+
+import com.google.common.collect.ImmutableMultimap;
+import com.google.common.collect.Multimap;
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.model.names.Identifiers;
+import io.bwbroker.core.origin.attempts.Attempts;
+import io.bwbroker.core.origin.attempts.Sequences;
+import io.bwbroker.core.origin.feeds.Feeds;
+import io.bwbroker.core.origin.flow.FlowControl;
+import io.bwbroker.core.origin.flow.RequestQueue;
+import io.bwbroker.core.origin.negotiation.Negotiations;
+import io.bwbroker.core.origin.releases.PendingReleases;
+import io.bwbroker.core.origin.releases.Release;
+import io.bwbroker.core.origin.releases.Releases;
+import io.bwbroker.core.origin.requests.RequestResolver;
+import io.bwbroker.core.signalling.Participant;
+import io.bwbroker.core.state.DecisionFactory;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.core.state.StoreReader;
+import io.bwbroker.proto.DecisionRecord;
+import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.Group;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Reservation;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The transactions in progress, the records that end them, and the dependencies that they share. */
+public final class Transactions {
+    final DomainState state;
+    final LeaderLog log;
+    final Scheduler scheduler;
+    final BrokerEnvironment environment;
+    final Participant participant;
+    final Feeds feeds;
+    final RequestResolver resolver;
+    final FlowControl flowControl;
+    final Sequences sequences;
+    final Attempts attempts;
+    final Negotiations negotiations;
+    final Releases releases;
+    final Resumer resumer;
+    final OpenOperations operations;
+
+    private final PendingReleases pendingReleases;
+    private final Map<ByteString, Transaction.Member> membersByKey = new LinkedHashMap<>();
+
+    public Transactions(
+            DomainState state,
+            StoreReader reader,
+            Scheduler scheduler,
+            BrokerEnvironment environment,
+            Participant participant,
+            Feeds feeds,
+            RequestResolver resolver,
+            FlowControl flowControl,
+            Sequences sequences,
+            Attempts attempts,
+            Negotiations negotiations,
+            Releases releases,
+            PendingReleases pendingReleases) {
+        this.state = state;
+        this.log = reader.log();
+        this.scheduler = scheduler;
+        this.environment = environment;
+        this.participant = participant;
+        this.feeds = feeds;
+        this.resolver = resolver;
+        this.flowControl = flowControl;
+        this.sequences = sequences;
+        this.attempts = attempts;
+        this.negotiations = negotiations;
+        this.releases = releases;
+        this.pendingReleases = pendingReleases;
+        this.resumer = new Resumer(state, participant, releases, this, reader);
+        this.operations = new OpenOperations(scheduler, feeds, releases, pendingReleases, this, resumer);
+    }
+
+    public Resumer getResumer() {
+        return resumer;
+    }
+
+    public OpenOperations getOperations() {
+        return operations;
+    }
+
+    Collection<Transaction.Member> getMembers() {
+        return membersByKey.values();
+    }
+
+    /** Registers {@code members}, without a record. {@code group} is null for a single request. */
+    public Transaction createTransaction(@Nullable Group group, List<Reservation> members) {
+        return new Transaction(this, group, members);
+    }
+
+    public Transaction.@Nullable Member findMember(ByteString reservationKey) {
+        return membersByKey.get(reservationKey);
+    }
+
+    void addMember(Transaction.Member member) {
+        membersByKey.put(member.key, member);
+    }
+
+    void removeMember(Transaction.Member member) {
+        membersByKey.remove(member.key);
+    }
+
+    /** Ends the operation of the request with {@code reservationKey} if it only waits for its lost attempt. */
+    public void removeIfAwaitingLostAttempt(ByteString reservationKey) {
+        if (!operations.isInProgress(reservationKey)) {
+            membersByKey.remove(reservationKey);
+        }
+    }
+
+    /** Records {@code members}, which are undecided, and negotiates them. {@code group} is null for a single request. */
+    public Transaction startTransaction(@Nullable Group group, List<Reservation> members, RequestQueue.Permit permit) {
+        Transaction transaction = new Transaction(this, group, members);
+        transaction.appendRequests();
+        transaction.negotiate(permit);
+        return transaction;
+    }
+
+    /** Applies the revisions and starts the releases of {@code group}, which has no member to negotiate. It is stored if it has an ID. */
+    public void applyChanges(Group group) {
+        appendConfirmation(group, List.of(), ImmutableMultimap.of());
+    }
+
+    /**
+     * Confirms {@code members} and the revisions of {@code group} in one entry, and returns the releases that it has started. Their records
+     * follow that entry, because a new leader derives them from it.
+     */
+    List<Release> appendConfirmation(
+            Group group, List<Reservation> members, Multimap<ByteString, Disruption> outagesByAttempt) {
+        List<Reservation> releasing = new ArrayList<>();
+        log.appendAtomically(() -> {
+            if (members.isEmpty() && !group.getGroupId().isEmpty()) {
+                log.append(LogRecord.newBuilder().setGroup(group));
+            }
+            releasing.addAll(feeds.appendConfirmation(group, members, outagesByAttempt));
+        });
+        feeds.listReservations(group.getCustomer(), group.getReleasedRequestIdsList()).stream()
+                .map(Reservations::getFeedId)
+                .distinct()
+                .forEach(feedId -> pendingReleases.resumeFeed(group.getCustomer(), feedId));
+        return releasing.stream().map(releases::startRelease).toList();
+    }
+
+    /** {@code byOrigin} adds the origin's own decision record. */
+    void appendRefusal(Reservation refused, boolean byOrigin) {
+        if (!refused.getRequest().getReroute()) {
+            flowControl.countRefusal(refused.getCustomer());
+        }
+        LogRecord.Builder record = LogRecord.newBuilder().setReservation(refused);
+        if (byOrigin) {
+            String reservationId =
+                    Identifiers.createReservationId(state.getDomainId(), refused.getCustomer(), refused.getRequestId());
+            String attemptId =
+                    LocalAttempt.formatAttemptId(state.getDomainId(), log.getTerm(), sequences.takeSequence());
+            record.setDecision(DecisionRecord.newBuilder()
+                    .setDecision(new DecisionFactory(state, environment)
+                            .createDecision(reservationId, attemptId, refused.getRefusal())));
+            environment.logEvent("refused", reservationId, refused.getRefusal().getDetail());
+        }
+        log.append(record);
+    }
+}
