@@ -29,6 +29,7 @@ import io.bwbroker.core.origin.transactions.OpenOperations;
 import io.bwbroker.core.origin.transactions.Resumer;
 import io.bwbroker.core.origin.transactions.Transaction;
 import io.bwbroker.core.origin.transactions.Transactions;
+import io.bwbroker.core.signalling.FeatureLevels;
 import io.bwbroker.core.signalling.OriginListener;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.signalling.SignalFilter;
@@ -81,14 +82,16 @@ public final class Origin implements OriginListener, Releases.Resumption {
             ClockGuard clockGuard,
             BrokerEnvironment environment,
             BrokerOptions options,
-            SignalFilter filter) {
+            SignalFilter filter,
+            FeatureLevels featureLevels) {
         this.state = state;
         this.log = log;
         this.reader = reader;
         this.scheduler = scheduler;
         this.clockGuard = clockGuard;
         this.environment = environment;
-        participant = new Participant(state, log, reader, scheduler, clockGuard, environment, options, this, filter);
+        participant = new Participant(
+                state, log, reader, scheduler, clockGuard, environment, options, this, filter, featureLevels);
         inheritedCommits = new SignalBatches(reader);
         flowControl = new FlowControl(state, scheduler, environment, options);
         feeds = new Feeds(state, reader, clockGuard, environment);

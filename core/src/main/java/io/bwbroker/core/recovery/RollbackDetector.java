@@ -1,6 +1,7 @@
 package io.bwbroker.core.recovery;
 
 import com.google.common.collect.Iterables;
+import io.bwbroker.core.signalling.FeatureLevels;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.RecentAttemptRecords;
 import io.bwbroker.proto.AttemptRecord;
@@ -63,6 +64,7 @@ final class RollbackDetector {
 
     void sendEvidence(String neighbourId) {
         Evidence.Builder evidence = Evidence.newBuilder()
+                .setFeatureLevel(FeatureLevels.CURRENT)
                 .setIncomplete(recovery.lacksRecords())
                 .setDepth(recovery.getDepth())
                 .setLastDeposit(depositKeeper.getLastChunk(neighbourId))

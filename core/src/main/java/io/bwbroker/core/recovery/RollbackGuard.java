@@ -82,7 +82,8 @@ public final class RollbackGuard implements SignalFilter {
         this.sessions = sessions;
         dropOwnHoldsIfSuspended();
         this.clockGuard = clockGuard;
-        origin = new Origin(state, log, reader, scheduler, clockGuard, environment, options, this);
+        origin = new Origin(
+                state, log, reader, scheduler, clockGuard, environment, options, this, sessions.getFeatureLevels());
         Participant participant = origin.getParticipant();
         BorderChannel channel = new BorderChannel(environment, clockGuard);
         BorderRecords records = new BorderRecords(state.getDomainId(), state.getHeader());
@@ -241,6 +242,8 @@ public final class RollbackGuard implements SignalFilter {
         BorderMessage message = BorderChannel.decodeMessage(signal);
         switch (message.getKindCase()) {
             case EVIDENCE -> {
+                sessions.getFeatureLevels()
+                        .setLevel(neighbourId, message.getEvidence().getFeatureLevel());
                 sessions.setKeepsDeposits(neighbourId, message.getEvidence().hasLastDeposit());
                 sessions.setReportedOwnLinks(neighbourId, message.getEvidence().getReceiverLinkIdsList());
                 sessions.setClaimedLinks(neighbourId, message.getEvidence().getSenderLinkIdsList());

@@ -1,5 +1,6 @@
 package io.bwbroker.core.recovery;
 
+import io.bwbroker.core.signalling.FeatureLevels;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,12 @@ public final class SessionTable {
 
     /** The latest {@code Evidence.sender_link_ids} of each neighbour. */
     private final Map<String, Set<String>> claimedLinkIdsByNeighbour = new HashMap<>();
+
+    private final FeatureLevels featureLevels = new FeatureLevels();
+
+    public FeatureLevels getFeatureLevels() {
+        return featureLevels;
+    }
 
     public List<String> listConnected() {
         return List.copyOf(connectedIds);

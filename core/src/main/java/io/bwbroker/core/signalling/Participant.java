@@ -43,6 +43,7 @@ public final class Participant implements NeighbourListener {
     private final Scheduler scheduler;
     private final ParticipationTable participations;
     private final SignalFilter filter;
+    private final FeatureLevels featureLevels;
     private final SignalSender sender;
     private final HoldHandler holds;
     private final CommitHandler commits;
@@ -66,12 +67,14 @@ public final class Participant implements NeighbourListener {
             BrokerEnvironment environment,
             BrokerOptions options,
             OriginListener origin,
-            SignalFilter filter) {
+            SignalFilter filter,
+            FeatureLevels featureLevels) {
         domainId = state.getDomainId();
         term = log.getTerm();
         this.reader = reader;
         this.scheduler = scheduler;
         this.filter = filter;
+        this.featureLevels = featureLevels;
 
         DecisionFactory decisions = new DecisionFactory(state, environment);
         ReceiptSealer sealer = new ReceiptSealer(state.getHeader());
@@ -104,6 +107,10 @@ public final class Participant implements NeighbourListener {
             participations.add(local, hold, log.getOpenEntry());
         }
         stalls.ensureScheduled();
+    }
+
+    public FeatureLevels getFeatureLevels() {
+        return featureLevels;
     }
 
     /** Returns the undecided attempts that originate here. */

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DomainState {
     /** The version of log entries and of the store's rows. Each version reads all earlier ones. */
-    public static final int FORMAT_VERSION = 4;
+    public static final int FORMAT_VERSION = 5;
 
     private final String domainId;
     private final Consumer<DomainConfig> configListener;
