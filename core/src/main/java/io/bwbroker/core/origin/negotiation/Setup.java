@@ -3,9 +3,9 @@ package io.bwbroker.core.origin.negotiation;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.origin.attempts.Deadline;
+import io.bwbroker.core.origin.attempts.HeldAttempt;
 import io.bwbroker.core.origin.attempts.Offers;
 import io.bwbroker.core.origin.attempts.OpenSignal;
-import io.bwbroker.core.origin.attempts.Vote;
 import io.bwbroker.core.origin.flow.ProbeQueue;
 import io.bwbroker.core.origin.flow.RequestQueue;
 import io.bwbroker.core.origin.routing.RouteSearch;
@@ -135,7 +135,7 @@ public abstract class Setup extends Negotiation implements ProbeQueue.Prober {
     }
 
     /** Takes over the hold, for which every domain has voted. */
-    protected abstract void finishHeld(Vote vote);
+    protected abstract void finishHeld(HeldAttempt vote);
 
     /** Returns whether to find a route with probes alone, and hold nothing. */
     protected boolean isDryRun() {
@@ -159,7 +159,7 @@ public abstract class Setup extends Negotiation implements ProbeQueue.Prober {
             decided.complete();
             decided.close();
             negotiations.removeNegotiation(this);
-            finishHeld(new Vote(decided.local, offers, createPricedOutcome(offers)));
+            finishHeld(new HeldAttempt(decided.local, offers, createPricedOutcome(offers)));
         }
     }
 

@@ -1,7 +1,7 @@
 package io.bwbroker.core.origin.transactions;
 
 import io.bwbroker.core.model.feed.Reservations;
-import io.bwbroker.core.origin.attempts.Vote;
+import io.bwbroker.core.origin.attempts.HeldAttempt;
 import io.bwbroker.core.origin.feeds.Feeds;
 import io.bwbroker.core.origin.feeds.ReleaseCredits;
 import io.bwbroker.core.state.LeaderLog;
@@ -34,7 +34,7 @@ public final class AmountRange {
                         addAmounts(booked, 0, Reservations.sumCreditsMicros(ReleaseCredits.begin(log, booked, nowS))));
     }
 
-    void addVote(Vote vote) {
+    void addVote(HeldAttempt vote) {
         Reservation member = vote.accepted().build();
         Reservation old = feeds.findReplaced(member);
         addAmounts(

@@ -8,8 +8,8 @@ import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.origin.attempts.Deadline;
+import io.bwbroker.core.origin.attempts.HeldAttempt;
 import io.bwbroker.core.origin.attempts.OpenSignal;
-import io.bwbroker.core.origin.attempts.Vote;
 import io.bwbroker.core.origin.feeds.Feeds;
 import io.bwbroker.core.origin.feeds.ReleaseCredits;
 import io.bwbroker.core.origin.flow.RequestQueue;
@@ -332,7 +332,7 @@ final class CostSearch {
             return true;
         }
         for (Transaction.Member member : members) {
-            Vote vote = Objects.requireNonNull(member.vote);
+            HeldAttempt vote = Objects.requireNonNull(member.vote);
             partsByRequestId
                     .computeIfAbsent(
                             member.reservation.getRequestId(), _ -> new CostPart(member, partsByRequestId.size()))

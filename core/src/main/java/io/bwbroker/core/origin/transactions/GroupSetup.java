@@ -9,8 +9,8 @@ import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.origin.attempts.Deadline;
+import io.bwbroker.core.origin.attempts.HeldAttempt;
 import io.bwbroker.core.origin.attempts.Offers;
-import io.bwbroker.core.origin.attempts.Vote;
 import io.bwbroker.core.origin.flow.RequestQueue;
 import io.bwbroker.core.origin.negotiation.QuotedLoads;
 import io.bwbroker.core.origin.negotiation.ReplacedLoads;
@@ -152,7 +152,7 @@ final class GroupSetup {
         }
 
         @Override
-        protected void finishHeld(Vote vote) {
+        protected void finishHeld(HeldAttempt vote) {
             slot.setup = null;
             slot.local = vote.local();
             slot.member.vote = vote;

@@ -12,10 +12,10 @@ import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.model.feed.LegacyMembers;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.origin.attempts.HeldAttempt;
 import io.bwbroker.core.origin.attempts.Offers;
 import io.bwbroker.core.origin.attempts.OpenSignal;
 import io.bwbroker.core.origin.attempts.Operation;
-import io.bwbroker.core.origin.attempts.Vote;
 import io.bwbroker.core.origin.feeds.Feeds;
 import io.bwbroker.core.origin.feeds.ReleaseCredits;
 import io.bwbroker.core.origin.flow.RequestQueue;
@@ -52,7 +52,7 @@ public final class Transaction {
         public Reservation reservation;
 
         @Nullable
-        Vote vote;
+        HeldAttempt vote;
         /** {@code RECOVER} or {@code COMMIT}. */
         private @Nullable OpenSignal signal;
 
@@ -128,7 +128,7 @@ public final class Transaction {
         }
 
         @Override
-        protected void finishHeld(Vote vote) {
+        protected void finishHeld(HeldAttempt vote) {
             members.getFirst().vote = vote;
             abortAction = () -> transactions.participant.sendFromOrigin(vote.local(), Signal.Type.ABORT);
             decide();
@@ -335,7 +335,7 @@ public final class Transaction {
                     .clearPath()
                     .addAllPath(local.attempt().getLinksList());
             member.closeSignal();
-            member.vote = new Vote(
+            member.vote = new HeldAttempt(
                     local, offers, Offers.addPrices(routed, local.attempt().getDomainsList(), offers));
             decide();
         } else {
@@ -404,7 +404,7 @@ public final class Transaction {
     }
 
     private void appendDecision(Member member) {
-        Vote vote = getVote(member);
+        HeldAttempt vote = getVote(member);
         Reservation old = group == null ? null : transactions.feeds.findReplaced(member.reservation);
         if (old != null) {
             vote.accepted()
@@ -433,7 +433,7 @@ public final class Transaction {
                         .sum()
                 + 2L * decided.getDigest().size() * members.size();
         for (Member member : members) {
-            Vote vote = getVote(member);
+            HeldAttempt vote = getVote(member);
 
             // The commit record repeats the offers, and its receipt the request.
             byteCount += 2L * vote.accepted().build().getSerializedSize()
@@ -650,7 +650,7 @@ public final class Transaction {
         return Objects.requireNonNull(log.findReservation(member.key)).toBuilder();
     }
 
-    private static Vote getVote(Member member) {
+    private static HeldAttempt getVote(Member member) {
         return Objects.requireNonNull(member.vote, "a member has no vote");
     }
 }

@@ -6,4 +6,4 @@ import io.bwbroker.proto.Reservation;
 import java.util.List;
 
 /** Every domain of {@code local} has voted {@code HELD}. {@code accepted} is the reservation with that route and its prices. */
-public record Vote(LocalAttempt local, List<Offer> offers, Reservation.Builder accepted) {}
+public record HeldAttempt(LocalAttempt local, List<Offer> offers, Reservation.Builder accepted) {}
