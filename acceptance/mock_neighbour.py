@@ -1,4 +1,4 @@
-"""Plays the leader of a stopped domain of a test cluster. docs/security.md describes the frames."""
+"""Plays the leader of a stopped domain of a test cluster. docs/reference/security.md describes the frames."""
 
 import json
 import socket

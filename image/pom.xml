@@ -7,7 +7,7 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>bwbroker-image</artifactId>
-  <description>Compiles a node to a native image, whose code all nodes of a machine share. See journal/native-image.md.</description>
+  <description>Compiles a node to a native image, whose code all nodes of a machine share. See journal/decisions/native-image.md.</description>
 
   <dependencies>
     <!-- The builder refuses a JDK that is older than its own version. -->

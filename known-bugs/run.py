@@ -1,4 +1,4 @@
-"""Runs the expected-failure tests that the README's known issues name, on real nodes.
+"""Runs the expected-failure tests that docs/known-issues.md names, on real nodes.
 
 A script exits with 1 while its bug shows, with 0 once the product is right, and with 2 if it could not reach the state
 that it tests. With --control it leaves its trigger out. This runner fails unless every script shows its bug.
@@ -23,8 +23,8 @@ LOAD_ERROR_PATTERN = r"(?m)^(Import|ModuleNotFound|Syntax|Name)Error"
 
 
 def read_cases() -> list[tuple[str, str]]:
-    """Returns the pairs of bug ID and script command in the README."""
-    rows = re.findall(r"^\| ([a-z]+-\d+) \|(.*)$", (LAUNCHER.parent / "README.md").read_text(), re.MULTILINE)
+    """Returns the pairs of bug ID and script command in docs/known-issues.md."""
+    rows = re.findall(r"^\| ([a-z]+-\d+) \|(.*)$", (LAUNCHER.parent / "docs/known-issues.md").read_text(), re.MULTILINE)
     return [(bug_id, command) for bug_id, cells in rows for command in re.findall(r"`(\w+/\w+\.py[^`]*)`", cells)]
 
 
@@ -67,7 +67,7 @@ def run_cases() -> int:
         if (bug_id in options.bug_ids if options.bug_ids else command.startswith("upgrade/") == options.upgrade)
     ]
     if unknown_ids := set(options.bug_ids) - {bug_id for bug_id, _ in cases}:
-        parser.error(f"the README has no script for bug_ids={sorted(unknown_ids)}")
+        parser.error(f"docs/known-issues.md has no script for bug_ids={sorted(unknown_ids)}")
     subprocess.run([LAUNCHER, "--version"], check=True)
     with ThreadPoolExecutor(options.jobs) as executor:
         results = list(executor.map(check_case, cases))

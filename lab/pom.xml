@@ -13,7 +13,7 @@
     <!-- ./bwbroker turns this off, because it needs only target/dist. -->
     <dist.archive>true</dist.archive>
     <!-- The AOT cache shortens every node's start but takes longer to create than one test, so only
-         scripts/test turns it on. See journal/jvm-settings.md. -->
+         scripts/test turns it on. See journal/decisions/jvm-settings.md. -->
     <aot.skip>true</aot.skip>
   </properties>
 

@@ -1,6 +1,6 @@
 /*
  * Hold, decide and commit for one request with two attempts over three domains: the origin (0), a transit domain (1)
- * and the last domain (2). scripts/check-model runs every variant; docs/verification.md lists the abstractions.
+ * and the last domain (2). scripts/check-model runs every variant; docs/internals/verification.md lists the abstractions.
  *
  * Network: the set of all signals sent so far. Any member may be delivered at any time, or never, which covers loss,
  * duplication, reordering and unbounded delay.

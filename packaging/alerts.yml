@@ -1,5 +1,5 @@
 # Prometheus alert rules. They expect the job label "bwbroker" and one "domain" label on each target.
-# docs/operations.md says what to do about each alert.
+# docs/carrier/operations.md says what to do about each alert.
 groups:
   - name: bwbroker
     rules:

@@ -1,4 +1,4 @@
-"""C21, docs/booking.md (`--overwrite` "also removes extra time"): during the extra time, `--sync --overwrite` is rejected, and the time stays booked.
+"""C21, docs/customer/booking.md (`--overwrite` "also removes extra time"): during the extra time, `--sync --overwrite` is rejected, and the time stays booked.
 
 Steps: book a row that ends in 15 s, and extend it by 30 minutes. After the row's end, sync with --overwrite. --control syncs before that end.
 

@@ -1,4 +1,4 @@
-"""C6, docs/booking.md (`release FEED:NAME` fails after a sync "has made that time a part of the row"): it succeeds if the extension's
+"""C6, docs/customer/booking.md (`release FEED:NAME` fails after a sync "has made that time a part of the row"): it succeeds if the extension's
 reservation was never replaced.
 
 Steps: book 19:00 to 21:00, and extend it by 30 minutes. Edit the row's end to 21:30, and sync. Release `cam1:extra`. --control omits the edit.

@@ -1,4 +1,4 @@
-"""docs/feeds.md, "Extra time": `replaces` of extra time gets 400 "was released" after a move has merged it into the match.
+"""docs/customer/feeds.md, "Extra time": `replaces` of extra time gets 400 "was released" after a move has merged it into the match.
 
 Steps: `match` has 19:00 to 20:00, and `extra` 20:00 to 20:30. A revision moves the feed an hour earlier (--control: later).
 The customer lengthens `extra` with `replaces`.

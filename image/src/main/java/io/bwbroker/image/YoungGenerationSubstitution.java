@@ -12,7 +12,7 @@ import org.graalvm.word.WordFactory;
 /**
  * Sizes the young generation by the allocation rate, with {@code -Xmn} as its minimum. Each collection promotes all setups
  * in progress, so a hub that collected several times a second would soon need a full collection. A large fixed size would
- * cost memory in every node. See journal/sustained-rate.md.
+ * cost memory in every node. See journal/decisions/sustained-rate.md.
  */
 @TargetClass(className = "com.oracle.svm.core.genscavenge.BasicCollectionPolicies", innerClass = "BasicPolicy")
 final class YoungGenerationSubstitution {

@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Bounds the garbage in the old generation. The serial collector grows it to {@code -Xmx} before it collects it, so
- * without this every node would grow to its maximum heap. See journal/long-life.md.
+ * without this every node would grow to its maximum heap. See journal/decisions/long-life.md.
  */
 final class HeapTrimmer {
     static final long MAX_GARBAGE_BYTES = 40L << 20;

@@ -121,7 +121,7 @@ final class Node {
                 ApiLimits.DEFAULT);
         environment.setConfigListener(api::onConfigChanged);
         // Off by default because G1 bounds its garbage without a full collection; turn it on with the serial collector.
-        // See journal/long-life.md.
+        // See journal/decisions/long-life.md.
         if (new NodeSettings(properties).readBoolean("trimHeap", false)) {
             HeapTrimmer.scheduleChecks(eventLoop, () -> replica.getStatistics().appliedOffset());
         }

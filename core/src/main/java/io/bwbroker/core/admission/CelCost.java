@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the time and memory of a CEL expression without running it. A unit is about one evaluated node, and every value
  * also costs its size. It needs no types, so it also protects the type checker, whose types can double as values do.
- * See journal/rule-cost.md.
+ * See journal/decisions/rule-cost.md.
  */
 final class CelCost {
     private static final ValueBound ID = ValueBound.ofText(RegexCost.WILDCARD.repeat(Identifiers.MAX_NAME_LENGTH));

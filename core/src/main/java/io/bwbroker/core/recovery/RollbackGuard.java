@@ -29,7 +29,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Keeps a leader from acting on a state that has lost durable records. It connects the parts of this package, and routes border messages to them. See docs/recovery.md.
+ * Keeps a leader from acting on a state that has lost durable records. It connects the parts of this package, and routes border messages to them. See docs/carrier/recovery.md.
  */
 public final class RollbackGuard implements SignalFilter {
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The first phase in one domain: places holds, votes on them, and drops them when the origin aborts. The rule numbers
- * are those of docs/protocol.md.
+ * are those of docs/internals/protocol.md.
  */
 final class HoldHandler {
 

@@ -33,7 +33,7 @@ final class ParticipationTable {
 
     /**
      * Loads the participations of {@code signals} into the processor's cache, and changes nothing else. In this short loop the cache misses
-     * of several signals overlap, whereas each handler would wait for its own. See journal/state-thread.md.
+     * of several signals overlap, whereas each handler would wait for its own. See journal/decisions/state-thread.md.
      */
     void prefetch(List<PeerSignal> signals) {
         for (int i = 0; i < signals.size(); i++) {

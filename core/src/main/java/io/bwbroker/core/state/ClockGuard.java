@@ -10,7 +10,7 @@ import java.util.Optional;
 
 /**
  * Keeps wrong clocks from doing what cannot be undone. It compares the domain's time with the logged verified time plus
- * the monotonic time since, and moves the verified time and the pruning horizon. See journal/wrong-clocks.md.
+ * the monotonic time since, and moves the verified time and the pruning horizon. See journal/decisions/wrong-clocks.md.
  */
 public final class ClockGuard {
     /** The difference up to which two times agree: those of two domains, or the domain's and the elapsed time. */

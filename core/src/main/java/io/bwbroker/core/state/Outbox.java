@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The signals that this domain owes its neighbours. Each is repeated until it is answered: at once in a new session, and otherwise
  * with one backoff. Toward a silent path only a few are kept, and a {@link Sweep} derives the rest from the replicated state again
- * when the path answers. See journal/transaction-and-outbox.md.
+ * when the path answers. See journal/decisions/transaction-and-outbox.md.
  */
 public final class Outbox {
     public static final long MIN_INTERVAL_MS = 300;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The stored rows that a leader has read last, parsed. A replacement reads the same few rows in each of its phases, and a
- * plain setup finds none. See journal/outage-load.md.
+ * plain setup finds none. See journal/decisions/outage-load.md.
  */
 final class RowCache {
     /** Of serialized rows. The largest feed fits, because each step of its change reads all of it. */

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Replays the collapses of journal/overload.md, and checks the promises of docs/overload.md. All times are virtual. */
+/** Replays the collapses of journal/decisions/overload.md, and checks the promises of docs/carrier/overload.md. All times are virtual. */
 class FlowControlTest {
     @ParameterizedTest
     @CsvSource({"1, 3", "1, 10", "35, 3", "35, 10"})

@@ -33,7 +33,7 @@ import java.util.SplittableRandom;
 /**
  * Measures a leader and a follower in each domain of a path of five domains from frame to frame and log entry, without sockets, Raft or a store.
  * The arguments are the setups per wake-up, the setups per round, and the MiB that are written before each wake-up to
- * evict the caches. See journal/signal-path.md.
+ * evict the caches. See journal/decisions/signal-path.md.
  */
 public final class SignalPathBenchmark {
     private static final int ROUND_COUNT = 5;

@@ -9,7 +9,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A domain's prices, as docs/configuration.md defines them. */
+/** A domain's prices, as docs/reference/configuration.md defines them. */
 record Pricing(
         long setupFeeMicros,
         long microsPerGbpsHour,

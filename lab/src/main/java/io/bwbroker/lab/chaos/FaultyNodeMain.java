@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Runs a node with the faults that a firewall cannot cause inside a TLS connection or for one process: lost, repeated and
- * delayed signals, and a wrong clock. The properties {@code bwbroker.test.*} set them. See journal/fault-scenarios.md.
+ * delayed signals, and a wrong clock. The properties {@code bwbroker.test.*} set them. See journal/decisions/fault-scenarios.md.
  */
 public record FaultyNodeMain(
         long signalDelayMs, long signalLossPercent, long signalDuplicatePercent, long clockOffsetMs)

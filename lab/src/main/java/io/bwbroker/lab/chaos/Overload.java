@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The measurements of docs/overload.md. Each fails on a refusal, an error or an election that the load causes, and only
+ * The measurements of docs/carrier/overload.md. Each fails on a refusal, an error or an election that the load causes, and only
  * reports speed. A second customer sends 10 setups/s to the busiest origin meanwhile.
  */
 final class Overload {

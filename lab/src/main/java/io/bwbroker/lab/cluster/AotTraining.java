@@ -27,7 +27,7 @@ import java.util.Set;
 
 /**
  * Creates the JDK's AOT cache for nodes. One node of a tiny federation records the classes that it loads as leader and
- * follower, as origin, transit and destination, over HTTP/1.1 and HTTP/2. See journal/jvm-settings.md.
+ * follower, as origin, transit and destination, over HTTP/1.1 and HTTP/2. See journal/decisions/jvm-settings.md.
  */
 final class AotTraining {
     /** The site {@code full} and the limit of {@code east} cause both kinds of refusal. */

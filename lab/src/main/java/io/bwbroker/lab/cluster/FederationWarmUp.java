@@ -14,7 +14,7 @@ import java.util.Random;
 
 /**
  * Sends quotes through a federation that has just started. They hold and record nothing, but have each leader compile its
- * HTTP, signalling and replication code before the first burst. See journal/cold-start.md.
+ * HTTP, signalling and replication code before the first burst. See journal/decisions/cold-start.md.
  */
 public final class FederationWarmUp {
     /** Fewer cold nodes do not saturate a machine. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Preloads a running cluster and measures bursts on it. */
 public final class Benchmark implements AutoCloseable {
-    /** Fewer, busier threads wake up less often and with warmer caches. See journal/call-cost.md. */
+    /** Fewer, busier threads wake up less often and with warmer caches. See journal/decisions/call-cost.md. */
     private static final double RATE_PER_S_AND_THREAD = 12_000;
 
     private static final int MAX_THREAD_COUNT = 8;

@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Generates a federation from a seed, with capacities sized for a kickoff. See journal/topology-preset.md. */
+/** Generates a federation from a seed, with capacities sized for a kickoff. See journal/decisions/topology-preset.md. */
 public final class TopologyGenerator {
     public static final String CUSTOMER = "jelvane";
     public static final String STADIUM_PREFIX = "stadium-";

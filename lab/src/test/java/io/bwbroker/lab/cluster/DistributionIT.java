@@ -53,7 +53,7 @@ class DistributionIT {
         assertThat(temporaryDirectory).isEmptyDirectory();
         assertThat(home.resolve("share/bwbroker@.service")).exists();
         assertThat(home.resolve("share/bwbroker.bash")).content().contains("--base-port");
-        assertThat(home.resolve("docs/install.md")).exists();
+        assertThat(home.resolve("docs/carrier/install.md")).exists();
     }
 
     @Test

@@ -8,7 +8,7 @@ import java.time.Instant;
 /**
  * Chooses where the log of a restored domain starts. An attempt ID contains the term and must never repeat, but the
  * backup does not show which terms were used after it, for example by an earlier restore of the same file. So the term
- * is a count of seconds, which grows faster than a domain elects leaders (journal/carrier-operations.md).
+ * is a count of seconds, which grows faster than a domain elects leaders (journal/decisions/carrier-operations.md).
  */
 public final class RestorePosition {
     private static final Instant EPOCH = Instant.parse("2020-01-01T00:00:00Z");

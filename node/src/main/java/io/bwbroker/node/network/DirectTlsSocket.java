@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link TlsSocket} that replaces its channel in the epoll set and calls the socket and BoringSSL itself, which avoids
- * the pipeline, the allocator and promises (journal/peer-io-path.md). The channel still owns the file descriptor.
+ * the pipeline, the allocator and promises (journal/decisions/peer-io-path.md). The channel still owns the file descriptor.
  * It runs on {@code ioLoop}, and holds its monitor while it uses the descriptor; see {@link OffloadedTlsSocket}.
  */
 final class DirectTlsSocket extends TlsSocket implements EpollIoHandle {

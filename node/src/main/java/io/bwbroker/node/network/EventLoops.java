@@ -4,7 +4,7 @@ import io.netty.channel.EventLoop;
 
 /**
  * The event loops of a node. A hand-off between threads costs as much as a request on a shared machine, so there
- * {@code clientLoop} and {@code peerLoop} are the state thread. See journal/io-threads.md.
+ * {@code clientLoop} and {@code peerLoop} are the state thread. See journal/decisions/io-threads.md.
  *
  * @param stateLoop the state thread
  * @param edgeLoop accepts connections and serves them until their peers have authenticated

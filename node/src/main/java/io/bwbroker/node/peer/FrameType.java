@@ -2,7 +2,7 @@ package io.bwbroker.node.peer;
 
 import java.net.ProtocolException;
 
-/** The frames of the peer protocol, described in docs/security.md. */
+/** The frames of the peer protocol, described in docs/reference/security.md. */
 enum FrameType {
     HELLO(1),
     GROUP_MESSAGE(2),

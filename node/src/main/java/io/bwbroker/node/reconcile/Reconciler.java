@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Starts and admits reconciliations with neighbours (docs/reconciliation.md). Thread-safe; no method blocks. */
+/** Starts and admits reconciliations with neighbours (docs/carrier/reconciliation.md). Thread-safe; no method blocks. */
 public final class Reconciler implements Neighbours.RequestHandler {
     /** Each session has a thread, a store snapshot and up to about 20 MiB of entries. */
     static final int MAX_SESSION_COUNT = 4;

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The open polls of one customer's events, used on the state thread. However many there are, the broker has at most two
- * calls for them: one read, and one watch for the next event. See docs/overload.md.
+ * calls for them: one read, and one watch for the next event. See docs/carrier/overload.md.
  */
 final class EventPolls {
     /** Bounds the memory of the answers that clients have not taken, and the work of one iteration of the event loop. */

@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Times reconciliations of two domains in one process (docs/testing.md). The argument is the charge count. */
+/** Times reconciliations of two domains in one process (docs/internals/testing.md). The argument is the charge count. */
 public final class ReconciliationBenchmark {
     private ReconciliationBenchmark() {}
 

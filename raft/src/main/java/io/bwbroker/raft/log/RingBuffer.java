@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 
 /**
  * Keeps the bytes that were added last. Cached arrays would outlive the young generation, and fill the old one with garbage
- * at the rate of the log. See journal/jvm-settings.md.
+ * at the rate of the log. See journal/decisions/jvm-settings.md.
  */
 final class RingBuffer {
     /** A position that the buffer never contains. */

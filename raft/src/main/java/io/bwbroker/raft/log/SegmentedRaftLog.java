@@ -32,7 +32,7 @@ import org.apache.kafka.snapshot.RawSnapshotReader;
 import org.apache.kafka.snapshot.RawSnapshotWriter;
 
 /**
- * The Raft log on disk: an append-only sequence of {@link Operation}s in preallocated segments (docs/storage.md). After
+ * The Raft log on disk: an append-only sequence of {@link Operation}s in preallocated segments (docs/internals/storage.md). After
  * an I/O error, every call that writes the log or reports its end throws.
  */
 public final class SegmentedRaftLog implements DurableRaftLog {

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A hard link, {@code chmod} or {@code tar --atime-preserve} also sets the change time, without touching the content.
  * So change times are ignored if the progress file is known to hold the last content written to it, because it then
- * reveals any rollback by itself. See journal/old-disks.md.
+ * reveals any rollback by itself. See journal/decisions/old-disks.md.
  */
 final class FileRollbackEvidence implements RollbackEvidence, Closeable {
     private static final String MARKER_FILE = "marker";

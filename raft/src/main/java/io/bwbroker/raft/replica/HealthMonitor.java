@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Watches the leader's own health. While the leader lacks a neighbour, syncs slowly or loses packets,
  * it asks its followers for the same measurements, and hands over to one that stays clearly better. A fault that the
- * followers share therefore moves nothing. See journal/leader-health.md.
+ * followers share therefore moves nothing. See journal/decisions/leader-health.md.
  */
 final class HealthMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(HealthMonitor.class);

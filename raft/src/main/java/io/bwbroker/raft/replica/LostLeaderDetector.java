@@ -6,7 +6,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Ends a follower's wait for a leader whose machine is lost or cut off. The fetch timeout must outlast the stalls of a
  * busy process, but the kernel of such a process still acknowledges data. So a follower that misses a heartbeat sends a
- * probe, and starts an election if no TCP acknowledgement follows. See journal/failover-times.md.
+ * probe, and starts an election if no TCP acknowledgement follows. See journal/decisions/failover-times.md.
  */
 final class LostLeaderDetector {
     private static final Logger LOGGER = LoggerFactory.getLogger(LostLeaderDetector.class);

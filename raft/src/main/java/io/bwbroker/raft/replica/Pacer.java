@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * The pacing rule: how long a leader collects records before it proposes them as one entry, and how often it reads
  * its sockets meanwhile. An entry and a wake-up each cost processor time however little they carry, so both intervals
  * grow with the load that other processes put on the machine. Slow disks and distant members need no rule: with one entry in flight, a
- * long round already makes the next entry larger. See journal/pressure-pacing.md.
+ * long round already makes the next entry larger. See journal/decisions/pressure-pacing.md.
  */
 final class Pacer {
     private record Point(int loadPercent, int delayMs) {}

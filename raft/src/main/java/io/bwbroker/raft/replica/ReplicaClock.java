@@ -10,7 +10,7 @@ import org.apache.kafka.common.utils.Time;
  * <p>Pacing uses {@link #getElapsedMs}. Failure detection, the library's included, uses {@link #milliseconds}, which
  * skips most of a pause of this process: messages may be waiting in the sockets, so the pause says nothing about the
  * other members. It also runs slower while the group's members lag repeatedly, because an election cannot cure a lack
- * of CPU time. See journal/replication-cost.md.
+ * of CPU time. See journal/decisions/replication-cost.md.
  */
 final class ReplicaClock implements Time {
     /** The delay that a component returns when it has no deadline. Sums with clock values do not overflow. */

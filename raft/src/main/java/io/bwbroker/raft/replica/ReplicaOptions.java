@@ -5,7 +5,7 @@ import io.bwbroker.core.api.NodeSettings;
 import java.util.Properties;
 
 /**
- * The timeouts and pacing of a replica. {@code docs/replication.md} lists the property of each value.
+ * The timeouts and pacing of a replica. {@code docs/internals/replication.md} lists the property of each value.
  *
  * @param heartbeatIntervalMs how long the leader leaves a fetch unanswered when it has no new entry, or the
  *     follower is lazy
@@ -67,7 +67,7 @@ public record ReplicaOptions(
                 settings.readInteger("electionTimeoutMs", 200),
                 settings.readInteger("maxInFlightEntries", 1),
                 // Raise it where many nodes share a machine without Linux's /proc.
-                // See journal/pressure-pacing.md.
+                // See journal/decisions/pressure-pacing.md.
                 settings.readInteger("minEntryIntervalMs", 0),
                 settings.readInteger("maxEntryIntervalMs", 40),
                 settings.readInteger("deferredEntryDelayMs", 50),

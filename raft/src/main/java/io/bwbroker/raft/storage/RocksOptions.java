@@ -12,7 +12,7 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.RateLimiter;
 
-/** Tunes RocksDB for a small process that shares its disk with many others (journal/history-store.md, journal/ledger.md). */
+/** Tunes RocksDB for a small process that shares its disk with many others (journal/decisions/history-store.md, journal/decisions/ledger.md). */
 final class RocksOptions implements AutoCloseable {
     /** Pinned, so that a newer library keeps writing files that the previous release can read. */
     private static final int TABLE_FORMAT_VERSION = 7;

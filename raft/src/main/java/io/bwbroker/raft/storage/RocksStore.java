@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * background thread together with its log position. After a failure on any thread, every call throws.
  */
 public final class RocksStore implements ReplicaStore {
-    /** Each batch is a checkpoint, which writes the recent attempt records and the incomplete parts of the ledger again (journal/ledger.md). */
+    /** Each batch is a checkpoint, which writes the recent attempt records and the incomplete parts of the ledger again (journal/decisions/ledger.md). */
     private static final long BATCH_BYTES = 1 << 20;
     /** {@link #markApplied} blocks while more than this waits for the writer. */
     private static final long MAX_QUEUED_BYTES = 4 << 20;

@@ -12,7 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.server.common.OffsetAndEpoch;
 
 /**
- * Measures append and flush of 500-byte batches in many logs on one disk (docs/testing.md). The arguments are the log
+ * Measures append and flush of 500-byte batches in many logs on one disk (docs/internals/testing.md). The arguments are the log
  * count, the flushes per second of each log, the seconds, and the flushes between snapshots.
  */
 public final class LogBenchmark {

@@ -18,7 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 
-/** Applies the setups of a transit domain and measures the store, on Linux (docs/testing.md). The argument is the setup count. */
+/** Applies the setups of a transit domain and measures the store, on Linux (docs/internals/testing.md). The argument is the setup count. */
 public final class StoreBenchmark {
     private static final int REQUESTS_PER_ENTRY = 50;
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();

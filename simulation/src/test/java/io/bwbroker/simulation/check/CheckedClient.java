@@ -28,7 +28,7 @@ import java.util.function.Function;
 public final class CheckedClient {
     public static final String CUSTOMER = "jelvane";
 
-    /** As in docs/api.md. {@code DeadlineTest} has the 5 s of a domain whose replication works. */
+    /** As in docs/reference/api.md. {@code DeadlineTest} has the 5 s of a domain whose replication works. */
     private static final long MAX_REPLY_DELAY_MS = 6_000;
 
     private final Federation federation;

@@ -207,7 +207,7 @@ public final class FederationModel implements Observer {
         }
     }
 
-    /** As docs/overload.md defines it for the deadline. */
+    /** As docs/carrier/overload.md defines it for the deadline. */
     private static boolean isProgress(Signal answer) {
         return switch (answer.getType()) {
             case HELD, CLEAR, BLOCKED, REFUSED, PROBE_REFUSED -> true;

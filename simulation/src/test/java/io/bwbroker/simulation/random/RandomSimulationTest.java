@@ -19,7 +19,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 
-/** Runs many seeds in parallel. docs/verification.md describes the system properties. */
+/** Runs many seeds in parallel. docs/internals/verification.md describes the system properties. */
 class RandomSimulationTest {
     @Test
     void abstractBackendKeepsInvariants(TestInfo test) {

@@ -24,7 +24,7 @@ import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.SimulatedNode;
 import org.junit.jupiter.api.Test;
 
-/** Safety rule 8 of docs/protocol.md, on the path d0, d1, d2. scripts/check-mutations names these tests. */
+/** Safety rule 8 of docs/internals/protocol.md, on the path d0, d1, d2. scripts/check-mutations names these tests. */
 class RecoveryRuleTest {
     /** Exceeds the sum of any two domains' prices, but not of all three. */
     private static final ReservationRequest LIMITED_REQUEST = Scenario.createRequest("d0", "d2", 1_000).toBuilder()

@@ -24,7 +24,7 @@ import io.bwbroker.simulation.federation.SimulatedNode;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** The safety rules 1 to 7 of docs/protocol.md, each on the path d0, d1, d2. scripts/check-mutations names these tests. */
+/** The safety rules 1 to 7 of docs/internals/protocol.md, each on the path d0, d1, d2. scripts/check-mutations names these tests. */
 class SafetyRuleTest {
     private Scenario scenario = Scenario.startChain();
 

@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /**
  * The settings of a federation that runs the node's native image instead of JVMs. All of its processes share one copy of
- * optimized code, and none compiles any. journal/native-image.md has the measurements behind them.
+ * optimized code, and none compiles any. journal/decisions/native-image.md has the measurements behind them.
  */
 public final class NodeImage {
     /** Fewer JVMs neither saturate a machine nor take as long to start as an image or an AOT cache takes to create. */

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** Every JVM setting of a node. journal/jvm-settings.md has the measurements behind them. */
+/** Every JVM setting of a node. journal/decisions/jvm-settings.md has the measurements behind them. */
 public final class NodeJvm {
     public static final String MAIN_CLASS = "io.bwbroker.node.NodeMain";
     /** The proportional set size of one node of a loaded federation on a shared machine. */
@@ -37,7 +37,8 @@ public final class NodeJvm {
     /** For many nodes on one machine, where every compiler and collector thread is paid for by all of them. */
     private static final List<String> SHARED_MACHINE_FLAGS = List.of(
             "-XX:+UseSerialGC",
-            // C2 saves 15 to 35% of a state thread, but compiles for 3 s or more per node (journal/optimized-code.md).
+            // C2 saves 15 to 35% of a state thread, but compiles for 3 s or more per node
+            // (journal/decisions/optimized-code.md).
             "-XX:TieredStopAtLevel=1",
             "-XX:ActiveProcessorCount=2",
             // A method that the training compiled is compiled after 16 calls. Others wait for the default of 200.

@@ -6,7 +6,7 @@ import io.bwbroker.proto.ReservationRequest;
 
 /**
  * Runs setups on a throwaway federation in memory, so that the JVM has linked and compiled the broker before the first
- * burst, and before a follower takes over in the middle of one. See journal/cold-start.md.
+ * burst, and before a follower takes over in the middle of one. See journal/decisions/cold-start.md.
  */
 public final class WarmUp {
     /** Enough calls for the compiler thresholds of a node. */

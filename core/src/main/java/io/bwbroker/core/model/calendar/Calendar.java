@@ -5,7 +5,7 @@ import java.util.OptionalLong;
 
 /**
  * Load as a step function of time. Intervals are half-open. Additions wait in a buffer until a query needs them, so that
- * a node with cold caches walks the tree once for many of them. See journal/compact-calendars.md.
+ * a node with cold caches walks the tree once for many of them. See journal/decisions/compact-calendars.md.
  */
 public final class Calendar {
     private static final int MAX_BUFFERED_COUNT = 1024;

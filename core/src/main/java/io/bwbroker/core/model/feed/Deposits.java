@@ -9,7 +9,7 @@ import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Reservation;
 import java.util.Objects;
 
-/** What a domain deposits with its neighbours. See docs/recovery.md. */
+/** What a domain deposits with its neighbours. See docs/carrier/recovery.md. */
 public final class Deposits {
     public static final int MAX_CHUNK_BYTES = 32 << 10;
 

@@ -31,7 +31,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the difference between a feed's intent and its reservations into the members and releases of a transaction. See docs/feeds.md. */
+/** Turns the difference between a feed's intent and its reservations into the members and releases of a transaction. See docs/customer/feeds.md. */
 public final class FeedPlanner {
     /** {@code members} are undecided, and lack their request ID and arrival time. The path of each is the route to try first. An inherited fixed path may lead to another domain. */
     public record Plan(FeedIntent intent, List<Reservation> members, List<Reservation> releases) {}

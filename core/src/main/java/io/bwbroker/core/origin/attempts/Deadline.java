@@ -4,7 +4,7 @@ import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.Scheduler;
 
-/** When a request or a group is refused for lack of progress. Load must only delay it. See docs/overload.md. */
+/** When a request or a group is refused for lack of progress. Load must only delay it. See docs/carrier/overload.md. */
 public final class Deadline {
     /** Ends a request that a neighbour keeps waiting, while the other domains still accept its times. */
     private static final long MAX_AGE_MS = ClockGuard.MAX_SIGNAL_DELAY_S * 1000;

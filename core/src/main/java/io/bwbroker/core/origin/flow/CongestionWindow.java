@@ -8,7 +8,7 @@ import java.util.function.IntSupplier;
 
 /**
  * The number of requests that may be in progress toward one destination. It holds their mean round trip at a target, so
- * that the queue stands at the origin, where it costs nothing, and not in the domains of the path. See docs/overload.md.
+ * that the queue stands at the origin, where it costs nothing, and not in the domains of the path. See docs/carrier/overload.md.
  */
 final class CongestionWindow {
     /** A longer round trip is queueing or a cold start rather than distance. */

@@ -11,7 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when a request may start at its origin, before anything is recorded or held. See docs/overload.md. */
+/** Decides when a request may start at its origin, before anything is recorded or held. See docs/carrier/overload.md. */
 public final class FlowControl {
     /** An origin with fewer active requests causes no overload, so it ignores its windows. */
     private static final int MIN_CONCURRENCY = 8;

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The requests toward one destination domain that are active or wait for their turn. The customers share one {@link
- * CongestionWindow} equally. All counts are of reservations, so a group counts by its members. See docs/overload.md.
+ * CongestionWindow} equally. All counts are of reservations, so a group counts by its members. See docs/carrier/overload.md.
  */
 public final class RequestQueue {
     static final String OVERLOAD_DETAIL = "the origin has too many requests for this destination; nothing was recorded";

@@ -63,7 +63,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Rerouter {
     private static final long PASS_INTERVAL_MS = 2000;
-    /** The feeds in progress; see journal/feeds.md. */
+    /** The feeds in progress; see journal/decisions/feeds.md. */
     private static final int WINDOW_SIZE = 64;
     /** While a domain reports congestion, more would delay the customers' setups. */
     private static final int CONGESTED_WINDOW_SIZE = 16;

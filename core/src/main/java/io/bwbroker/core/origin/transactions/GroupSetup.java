@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * that a domain can tell the group's own load from a race.
  *
  * <p>In a race only the oldest group holds. A younger one gives up its holds and repeats a dry run, which probes its members with the
- * load of those before them. That refuses any number of groups at once when they no longer fit. See journal/groups.md.
+ * load of those before them. That refuses any number of groups at once when they no longer fit. See journal/decisions/groups.md.
  */
 final class GroupSetup {
     /** How often a member that found no capacity beside its siblings is moved ahead of them, without a gain from the last order. */

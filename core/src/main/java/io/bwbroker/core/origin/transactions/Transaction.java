@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reservations to confirm together or not at all, and reservations to release once those are committed everywhere. A plain setup, a
  * group, a replacement and a reroute differ only in their members. Each step is one log entry, so a new leader continues from the
- * phase that the members share. The rule numbers are those of docs/protocol.md.
+ * phase that the members share. The rule numbers are those of docs/internals/protocol.md.
  */
 public final class Transaction {
     /** One reservation of the transaction, and the calls that wait for its outcome. */

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** What docs/booking.md promises for one row of a schedule. It shares no code with the command. */
+/** What docs/customer/booking.md promises for one row of a schedule. It shares no code with the command. */
 final class RowModel {
     static final Duration DURATION = Duration.ofHours(2);
 

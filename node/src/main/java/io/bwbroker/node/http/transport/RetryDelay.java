@@ -2,7 +2,7 @@ package io.bwbroker.node.http.transport;
 
 /**
  * Chooses the {@code Retry-After} of a 429. Each shed request gets the next free time slot, so that the retries return
- * at twice the highest rate at which the node has recently served, however many clients wait. See journal/overload.md.
+ * at twice the highest rate at which the node has recently served, however many clients wait. See journal/decisions/overload.md.
  */
 final class RetryDelay {
     /** A node gets faster as other origins finish, so a longer prediction would leave it idle while its clients sleep. */
