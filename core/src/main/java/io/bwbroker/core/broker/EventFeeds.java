@@ -4,7 +4,7 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
-import io.bwbroker.core.model.feed.LegacyEvents;
+import io.bwbroker.core.migration.LegacyEvents;
 import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.recovery.PositionBarrier;
 import io.bwbroker.core.state.DomainState;

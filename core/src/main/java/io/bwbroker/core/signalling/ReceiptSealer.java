@@ -8,6 +8,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.migration.LegacyReceipts;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.codec.ReceiptList;
 import io.bwbroker.proto.CommitReceipt;
@@ -73,9 +74,10 @@ public final class ReceiptSealer {
         subjectMac = DerivedKey.RECEIPT_SUBJECT.createMac(header);
         nonceMac = DerivedKey.RECEIPT_NONCE.createMac(header);
         depositMac = DerivedKey.DEPOSIT_ID.createMac(header);
-        legacyCommits = new LegacyReceipts(DerivedKey.LEGACY_COMMIT_TAG, header);
-        legacyHolds = new LegacyReceipts(DerivedKey.LEGACY_HOLD_TAG, header);
-        legacyReleases = new LegacyReceipts(DerivedKey.LEGACY_RELEASE_TAG, header);
+        HashFunction legacyKeyStream = DerivedKey.LEGACY_KEY_STREAM.createMac(header);
+        legacyCommits = new LegacyReceipts(DerivedKey.LEGACY_COMMIT_TAG.createMac(header), legacyKeyStream);
+        legacyHolds = new LegacyReceipts(DerivedKey.LEGACY_HOLD_TAG.createMac(header), legacyKeyStream);
+        legacyReleases = new LegacyReceipts(DerivedKey.LEGACY_RELEASE_TAG.createMac(header), legacyKeyStream);
     }
 
     /** Returns those of {@code receipts} that fit the limits, in order. Only an earlier release or a dishonest domain seals one that does not. */

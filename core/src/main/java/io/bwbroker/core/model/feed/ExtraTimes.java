@@ -148,7 +148,7 @@ public final class ExtraTimes {
     }
 
     /** Returns {@code adopter} with {@code entry} of {@code holder}. */
-    static Reservation addEntry(Reservation adopter, Reservation holder, ExtraTime entry) {
+    public static Reservation addEntry(Reservation adopter, Reservation holder, ExtraTime entry) {
         ExtraTimeList.Builder list =
                 adopter.getExtraTimes().toBuilder().clearEntries().addAllEntries(listEntries(adopter));
         addForeignEntry(list, holder, entry);
@@ -240,7 +240,7 @@ public final class ExtraTimes {
     }
 
     /** Extra time follows a later end, and an earlier one as far as the start moves too. Any further shortening cuts it. */
-    static long computeShiftS(long startChangeS, long endChangeS) {
+    public static long computeShiftS(long startChangeS, long endChangeS) {
         return Math.max(endChangeS, Math.min(0, startChangeS));
     }
 

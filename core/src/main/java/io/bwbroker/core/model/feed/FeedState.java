@@ -120,7 +120,7 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
     }
 
     /** Returns the feed that consists of {@code reservation} alone. */
-    static FeedState deriveFrom(Reservation reservation) {
+    public static FeedState deriveFrom(Reservation reservation) {
         ReservationRequest request = Requests.getEffective(reservation);
         Feed.Builder feed = Feed.newBuilder()
                 .setCustomer(reservation.getCustomer())

@@ -9,12 +9,14 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.migration.FeedMigration;
+import io.bwbroker.core.migration.FeedStore;
+import io.bwbroker.core.migration.LegacyMembers;
 import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.FeedEditor;
 import io.bwbroker.core.model.feed.FeedSettings;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.HealthReport;
-import io.bwbroker.core.model.feed.LegacyMembers;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.ledger.Disruptions;
@@ -57,7 +59,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads feeds, and writes each in the log entry that changes its reservations. A feed of one undisturbed reservation has no row. */
-public final class Feeds {
+public final class Feeds implements FeedStore {
     private static final int MAX_PREFETCH_COUNT_PER_TURN = 2048;
 
     /** A call that loads more reservations waits in the {@link LargeLoadQueue}. */
@@ -96,6 +98,7 @@ public final class Feeds {
         watchListener = listener;
     }
 
+    @Override
     public boolean isIndexed() {
         return state.getHeaderView().getFeedsReplayed();
     }
@@ -105,6 +108,7 @@ public final class Feeds {
         migration.addCompletionAction(action);
     }
 
+    @Override
     public void checkIndexed() {
         if (!isIndexed()) {
             throw new InvalidInputException(
@@ -114,10 +118,12 @@ public final class Feeds {
         }
     }
 
+    @Override
     public long getNowS() {
         return environment.getDomainTimeMs() / 1000;
     }
 
+    @Override
     @Nullable
     public Reservation findReservation(String customer, @Nullable String requestId) {
         return requestId == null || requestId.isEmpty()
@@ -134,6 +140,7 @@ public final class Feeds {
     }
 
     /** Omits those that this origin does not have. */
+    @Override
     public List<Reservation> listReservations(String customer, Collection<String> requestIds) {
         return requestIds.stream()
                 .flatMap(requestId -> Stream.ofNullable(findReservation(customer, requestId)))
@@ -159,6 +166,7 @@ public final class Feeds {
     }
 
     /** Returns the feed of {@code member}, which was confirmed. */
+    @Override
     public FeedState getFeed(Reservation member) {
         FeedState feed = cachedFeed;
         if (feed == null
@@ -196,6 +204,7 @@ public final class Feeds {
     }
 
     /** Returns the row of a feed, without its labels and reservations. */
+    @Override
     @Nullable
     public Feed findRow(String customer, String feedId) {
         return log.find(StoreKeys.createFeedKey(customer, feedId), Feed.parser());
@@ -403,6 +412,7 @@ public final class Feeds {
     }
 
     /** Returns null if the release of {@code requestId} has not begun, or has ended only its own reservation or a replacement of it. */
+    @Override
     @Nullable
     public Group findReleaseGroup(String customer, String requestId) {
         return log.findGroup(createReleaseGroupKey(customer, requestId));
@@ -525,6 +535,7 @@ public final class Feeds {
     }
 
     /** Returns a record that stores {@code feed}, its changed booked reservations, and an event with {@code cause} for a change of its health. */
+    @Override
     public LogRecord.Builder createRecord(FeedState feed, Event cause) {
         LogRecord.Builder record = LogRecord.newBuilder()
                 .setFeed(HealthReport.createRecord(feed, cause, getNowS(), clockGuard.getPastEndS()));
@@ -627,6 +638,7 @@ public final class Feeds {
         return releasing;
     }
 
+    @Override
     @Nullable
     public Reservation findReplaced(Reservation member) {
         return findReservation(member.getCustomer(), member.getRequest().getReplaces());

@@ -1,7 +1,7 @@
 package io.bwbroker.core.origin.releases;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.model.feed.LegacyMembers;
+import io.bwbroker.core.migration.LegacyMembers;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.origin.attempts.Operation;

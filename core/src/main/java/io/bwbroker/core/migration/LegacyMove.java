@@ -1,8 +1,10 @@
-package io.bwbroker.core.model.feed;
+package io.bwbroker.core.migration;
 
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.bwbroker.core.model.feed.ExtraTimes;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.proto.ExtraTime;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedRevision;

@@ -1,7 +1,9 @@
-package io.bwbroker.core.model.feed;
+package io.bwbroker.core.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.NamedPart;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.Reservation;

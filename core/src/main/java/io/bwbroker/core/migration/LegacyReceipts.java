@@ -1,4 +1,4 @@
-package io.bwbroker.core.signalling;
+package io.bwbroker.core.migration;
 
 import com.google.common.hash.HashFunction;
 import com.google.errorprone.annotations.Immutable;
@@ -6,19 +6,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import io.bwbroker.proto.StateHeader;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Opens the unversioned receipts that afa51d9 has sealed: an 8-byte SipHash tag, which is also the nonce of a SipHash key stream. */
+/** Opens the unversioned receipts that format version 2 has sealed: an 8-byte SipHash tag, which is also the nonce of a SipHash key stream. */
 @Immutable
-record LegacyReceipts(HashFunction tagFunction, HashFunction keyStream) {
-    LegacyReceipts(DerivedKey tagKey, StateHeader header) {
-        this(tagKey.createMac(header), DerivedKey.LEGACY_KEY_STREAM.createMac(header));
-    }
-
+public record LegacyReceipts(HashFunction tagFunction, HashFunction keyStream) {
     /** Returns null unless this domain has sealed it for {@code attempt}. */
-    <T extends MessageLite> @Nullable T openReceipt(ByteString sealed, Parser<T> parser, ByteString attempt) {
+    public <T extends MessageLite> @Nullable T openReceipt(ByteString sealed, Parser<T> parser, ByteString attempt) {
         return openReceipt(
                 sealed,
                 parser,
@@ -26,7 +21,7 @@ record LegacyReceipts(HashFunction tagFunction, HashFunction keyStream) {
     }
 
     /** Returns null unless the tag covers the plaintext and the value that {@code associatedData} computes from it. */
-    <T extends MessageLite> @Nullable T openReceipt(
+    public <T extends MessageLite> @Nullable T openReceipt(
             ByteString sealed, Parser<T> parser, ToLongFunction<T> associatedData) {
         if (sealed.size() < Long.BYTES) {
             return null;

@@ -1,11 +1,9 @@
-package io.bwbroker.core.origin.feeds;
+package io.bwbroker.core.migration;
 
 import com.google.common.collect.Maps;
 import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.FeedEditor;
-import io.bwbroker.core.model.feed.FeedReplay;
 import io.bwbroker.core.model.feed.FeedState;
-import io.bwbroker.core.model.feed.LegacyMembers;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.ledger.History;
@@ -173,7 +171,8 @@ final class FeedRepair {
     private boolean needsReplay(Reservation root) {
         List<Reservation> members = rowsById.values().stream()
                 .filter(row -> memberIds.contains(row.getRequestId())
-                        && (Feeds.isChange(row) || (Reservations.isBooked(row) && row.getDisruptionsCount() > 0)))
+                        && (LegacyMembers.hasParent(row)
+                                || (Reservations.isBooked(row) && row.getDisruptionsCount() > 0)))
                 .toList();
         if (members.isEmpty()) {
             // The row keeps the feed unreleased until its pending replacement is confirmed.

@@ -1,7 +1,10 @@
-package io.bwbroker.core.model.feed;
+package io.bwbroker.core.migration;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import io.bwbroker.core.model.feed.FeedEditor;
+import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.proto.Reservation;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,5 +1,6 @@
-package io.bwbroker.core.model.feed;
+package io.bwbroker.core.migration;
 
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys;

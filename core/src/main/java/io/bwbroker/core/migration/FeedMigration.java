@@ -1,15 +1,14 @@
-package io.bwbroker.core.origin.feeds;
+package io.bwbroker.core.migration;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.migration.FeedRepair.FeedUpdate;
+import io.bwbroker.core.migration.FeedRepair.RowUpdate;
+import io.bwbroker.core.migration.FeedRepair.Update;
 import io.bwbroker.core.model.feed.FeedSettings;
 import io.bwbroker.core.model.feed.FeedState;
-import io.bwbroker.core.model.feed.LegacyMembers;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.Page;
-import io.bwbroker.core.origin.feeds.FeedRepair.FeedUpdate;
-import io.bwbroker.core.origin.feeds.FeedRepair.RowUpdate;
-import io.bwbroker.core.origin.feeds.FeedRepair.Update;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.Sweep;
@@ -30,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Builds the feeds of the reservations that format versions 1 and 2 have stored. Two sweeps fill the index of {@link FeedTrees}, and a
  * third appends the updates of {@link FeedRepair}. None appends what is already stored, so a new leader starts again with the first.
  */
-final class FeedMigration {
-    private final Feeds feeds;
+public final class FeedMigration {
+    private final FeedStore feeds;
     private final LeaderLog log;
     private final StoreReader reader;
     private final Sweep<FeedTreeNode> reservationSweep;
@@ -41,7 +40,7 @@ final class FeedMigration {
     /** A row has changed since the running sweeps have read it. */
     private boolean outdated;
 
-    FeedMigration(Feeds feeds, StoreReader reader, String domainId) {
+    public FeedMigration(FeedStore feeds, StoreReader reader, String domainId) {
         this.feeds = feeds;
         this.log = reader.log();
         this.reader = reader;
@@ -58,7 +57,7 @@ final class FeedMigration {
     }
 
     /** Starts a pass in a later task. If one is running, the new one follows it. */
-    void start() {
+    public void start() {
         outdated = running;
         if (!running) {
             running = true;
@@ -70,7 +69,7 @@ final class FeedMigration {
     }
 
     /** Stores the feed in each of {@code openRows} that lacks it, so that other changes of that feed wait for it. */
-    void lockFeeds(Collection<Reservation> openRows) {
+    public void lockFeeds(Collection<Reservation> openRows) {
         for (Reservation row : List.copyOf(openRows)) {
             if (LegacyMembers.lacksFeed(row) && row.getPhase() != Reservation.Phase.RELEASING) {
                 log.append(LogRecord.newBuilder()
@@ -81,7 +80,7 @@ final class FeedMigration {
     }
 
     /** As {@link #assignFeed}, for a reservation that is about to join its feed. It replaces provisional values. */
-    Reservation assignFinalFeed(Reservation pending) {
+    public Reservation assignFinalFeed(Reservation pending) {
         Reservation parent = pending.getMigrated() && feeds.isIndexed()
                 ? feeds.findReservation(pending.getCustomer(), LegacyMembers.getParentId(pending))
                 : null;
@@ -100,12 +99,12 @@ final class FeedMigration {
                         .build();
     }
 
-    void addCompletionAction(Runnable action) {
+    public void addCompletionAction(Runnable action) {
         completionActions.add(action);
     }
 
     /** Returns {@code reservation} with its feed and leg. They are provisional if the pass has yet to reach it. */
-    Reservation assignFeed(Reservation reservation) {
+    public Reservation assignFeed(Reservation reservation) {
         if (!LegacyMembers.lacksFeed(reservation)) {
             return reservation;
         }

@@ -1,8 +1,7 @@
-package io.bwbroker.core.origin.feeds;
+package io.bwbroker.core.migration;
 
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.model.feed.LegacyMembers;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.Page;
@@ -29,7 +28,7 @@ record FeedTrees(History history) {
                 Table.RESERVATION, Reservation.parser(), Reservations::createKey, cursor, SCANNED_ROW_COUNT);
         return new Page<>(
                 page.rows().stream()
-                        .filter(row -> Feeds.isChange(row)
+                        .filter(row -> LegacyMembers.hasParent(row)
                                 ? row.getPhase() != Reservation.Phase.REFUSED
                                 : Reservations.isBooked(row) && row.getDisruptionsCount() > 0)
                         .map(this::createNode)

@@ -1,5 +1,8 @@
-package io.bwbroker.core.model.feed;
+package io.bwbroker.core.migration;
 
+import io.bwbroker.core.model.feed.BackupLegs;
+import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
@@ -14,8 +17,12 @@ public final class LegacyMembers {
         return referencedId == null ? row.getFeedId() : referencedId;
     }
 
+    static boolean hasParent(Reservation row) {
+        return !getParentId(row).isEmpty();
+    }
+
     public static boolean lacksFeed(Reservation row) {
-        return row.getFeedId().isEmpty() && !getParentId(row).isEmpty();
+        return row.getFeedId().isEmpty() && hasParent(row);
     }
 
     public static boolean isLegacy(Reservation row) {

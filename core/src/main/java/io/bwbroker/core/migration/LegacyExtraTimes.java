@@ -1,9 +1,8 @@
-package io.bwbroker.core.origin.feeds;
+package io.bwbroker.core.migration;
 
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.model.feed.FeedEditor;
 import io.bwbroker.core.model.feed.FeedState;
-import io.bwbroker.core.model.feed.LegacyMove;
 import io.bwbroker.core.model.feed.NamedPart;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.feed.Revisions;
@@ -22,7 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds and checks the interval of extra time that a {@link LegacyMove} has moved. */
-public record LegacyExtraTimes(Feeds feeds, LeaderLog log) {
+public record LegacyExtraTimes(FeedStore feeds, LeaderLog log) {
     /**
      * Makes a booked reservation list the extra time {@code named}, which none lists, if such a move has left it in {@code feed}.
      *
