@@ -3,6 +3,7 @@ package io.bwbroker.core.recovery;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.core.signalling.BorderChannel;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;

@@ -3,6 +3,7 @@ package io.bwbroker.core.recovery;
 import com.google.errorprone.annotations.Immutable;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.signalling.BorderChannel;
 import io.bwbroker.core.signalling.ReceiptSealer;
 import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.StoreReader;

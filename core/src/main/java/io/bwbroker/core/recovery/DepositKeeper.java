@@ -3,6 +3,7 @@ package io.bwbroker.core.recovery;
 import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.signalling.BorderChannel;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.BorderMessage;

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.origin.flow.DepositProgress;
+import io.bwbroker.core.signalling.BorderChannel;
 import io.bwbroker.core.signalling.ReceiptSealer;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.Outbox;

@@ -8,6 +8,7 @@ import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.RecoveryReport.Conflict;
 import io.bwbroker.core.api.RecoveryReport.NeighbourState;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.signalling.BorderChannel;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.RecoveryStates;

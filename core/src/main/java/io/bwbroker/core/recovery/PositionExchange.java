@@ -4,6 +4,7 @@ import com.google.common.hash.HashFunction;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.core.signalling.BorderChannel;
 import io.bwbroker.core.signalling.DerivedKey;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;

@@ -1,6 +1,7 @@
 package io.bwbroker.core.recovery;
 
 import com.google.common.collect.EvictingQueue;
+import io.bwbroker.core.signalling.BorderChannel;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.BorderMessage;

@@ -3,6 +3,7 @@ package io.bwbroker.core.recovery;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.signalling.BorderChannel;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.BorderRecord;
 import java.util.HashMap;

@@ -1,6 +1,7 @@
 package io.bwbroker.core.recovery;
 
 import com.google.common.collect.Iterables;
+import io.bwbroker.core.signalling.BorderChannel;
 import io.bwbroker.core.signalling.FeatureLevels;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.RecentAttemptRecords;

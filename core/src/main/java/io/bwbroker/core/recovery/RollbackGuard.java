@@ -10,6 +10,7 @@ import io.bwbroker.core.model.codec.AttemptSignal;
 import io.bwbroker.core.origin.Origin;
 import io.bwbroker.core.origin.flow.DepositProgress;
 import io.bwbroker.core.origin.rebuild.ReservationRebuilder;
+import io.bwbroker.core.signalling.BorderChannel;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.signalling.SignalFilter;
 import io.bwbroker.core.state.ClockGuard;

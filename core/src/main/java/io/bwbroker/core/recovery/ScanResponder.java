@@ -9,6 +9,7 @@ import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.Page;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.core.signalling.BorderChannel;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.AttemptRecord;

@@ -1,5 +1,6 @@
 package io.bwbroker.core.recovery;
 
+import io.bwbroker.core.signalling.BorderChannel;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.Scheduler;

@@ -89,7 +89,14 @@ record RecordApplier(
             case UPDATED_ATTEMPT_RECORD -> applyUpdatedAttemptRecord(record.getUpdatedAttemptRecord(), transaction);
             case DELAYED_EVENT -> applyDelayedEvent(record.getDelayedEvent(), transaction);
             case ADOPTION -> applyAdoption(record.getAdoption(), transaction);
-            case RECOVERY_CHANGE, DEFERRED_RECORD, EPOCHS, NEIGHBOUR_POSITION, VERIFIED_TERM, SEQ_FLOOR_MS -> {}
+            case RECOVERY_CHANGE,
+                    DEFERRED_RECORD,
+                    EPOCHS,
+                    NEIGHBOUR_POSITION,
+                    WITNESS_STATE,
+                    DEPOSIT_TRIM,
+                    VERIFIED_TERM,
+                    SEQ_FLOOR_MS -> {}
             case VERIFIED_TIME_S -> {
                 header.setVerifiedTimeS(record.getVerifiedTimeS()).clearTimeEvidence();
                 if (record.hasTimeEvidence()) {

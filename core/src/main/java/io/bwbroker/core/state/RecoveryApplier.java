@@ -1,7 +1,9 @@
 package io.bwbroker.core.state;
 
+import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.DeferredRecord;
+import io.bwbroker.proto.DepositTrim;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.RecoveryChange;
 import io.bwbroker.proto.RecoveryState;
@@ -37,6 +39,11 @@ record RecoveryApplier(StateHeader.Builder header, LinkTable links) {
                         Table.NEIGHBOUR_POSITION.createKey(
                                 record.getNeighbourPosition().getNeighbourBytes()),
                         record.getNeighbourPosition());
+            case WITNESS_STATE -> {
+                transaction.put(Table.WITNESS_STATE.getFirstKey(), record.getWitnessState());
+                countRecord(/* changesConfig= */ false, transaction);
+            }
+            case DEPOSIT_TRIM -> applyDepositTrim(record.getDepositTrim(), transaction);
             case DEFERRED_RECORD -> applyDeferredRecord(record.getDeferredRecord(), transaction);
             case VERIFIED_TIME_S, HORIZON_S, RELATIONS_INDEXED -> {}
             default ->
@@ -45,6 +52,11 @@ record RecoveryApplier(StateHeader.Builder header, LinkTable links) {
                                 && !record.getConfigChange().getChange().hasRemoveOutage(),
                         transaction);
         }
+    }
+
+    private static void applyDepositTrim(DepositTrim trim, Transaction transaction) {
+        trim.getChunkIdsList().forEach(id -> transaction.delete(StoreKeys.createDepositKey(trim.getNeighbour(), id)));
+        transaction.put(Table.DEPOSIT_WINDOW.createKey(trim.getNeighbourBytes()), trim.getWindow());
     }
 
     private void applyDeferredRecord(DeferredRecord row, Transaction transaction) {

@@ -94,6 +94,10 @@ public final class StoreKeys {
         DEPOSIT_CHUNK('R'),
         /** {@code DelayedEvent} by attempt, until it is published. */
         DELAYED_EVENT('U'),
+        /** One {@code WitnessState}. */
+        WITNESS_STATE('W'),
+        /** {@code DepositWindow} by neighbour. */
+        DEPOSIT_WINDOW('K'),
         /** {@code DeferredRecord} by its key. */
         DEFERRED_RECORD('X'),
         /** One {@code Epochs}. */

@@ -1,4 +1,4 @@
-package io.bwbroker.core.recovery;
+package io.bwbroker.core.signalling;
 
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -9,11 +9,11 @@ import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.Signal;
 
 /** Carries border messages in signals, so that a session delivers both kinds in one order. */
-record BorderChannel(BrokerEnvironment environment, ClockGuard clockGuard) {
+public record BorderChannel(BrokerEnvironment environment, ClockGuard clockGuard) {
     private static final Parser<BorderMessage> PARSER = DiscardUnknownFieldsParser.wrap(BorderMessage.parser());
 
     /** Returns the empty message if {@code signal} is malformed. */
-    static BorderMessage decodeMessage(Signal signal) {
+    public static BorderMessage decodeMessage(Signal signal) {
         try {
             return PARSER.parseFrom(signal.getBorderMessage());
         } catch (InvalidProtocolBufferException e) {
@@ -21,7 +21,7 @@ record BorderChannel(BrokerEnvironment environment, ClockGuard clockGuard) {
         }
     }
 
-    void sendMessage(String neighbourId, BorderMessage.Builder message) {
+    public void sendMessage(String neighbourId, BorderMessage.Builder message) {
         environment.sendSignal(
                 neighbourId,
                 Signal.newBuilder()
