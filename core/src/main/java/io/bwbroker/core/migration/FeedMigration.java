@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.migration.FeedRepair.FeedUpdate;
 import io.bwbroker.core.migration.FeedRepair.RowUpdate;
 import io.bwbroker.core.migration.FeedRepair.Update;
-import io.bwbroker.core.model.feed.FeedSettings;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.History;
@@ -155,7 +154,6 @@ public final class FeedMigration {
                     record.getFeedBuilder().clearEvents();
                 }
                 // The restore of an old backup migrates again, and its result must not supersede later deposits.
-                FeedSettings.clearMark(record.getFeedBuilder());
                 log.append(record.setSkipsDeposit(true));
             }
             default -> outdated = true;

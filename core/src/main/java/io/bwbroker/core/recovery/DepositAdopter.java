@@ -22,6 +22,7 @@ import io.bwbroker.proto.Deposit;
 import io.bwbroker.proto.DepositChunk;
 import io.bwbroker.proto.DepositChunkRecord;
 import io.bwbroker.proto.DepositedRow;
+import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRecord;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.GroupReceipt;
@@ -125,17 +126,24 @@ record DepositAdopter(
                 groupKeys.add(StoreKeys.createGroupKey(reservation.getCustomer(), reservation.getGroupId()));
             }
         }
-        for (FeedRecord feed : deposit.getFeedsList()) {
-            if (updateRow(
-                    id,
-                    StoreKeys.createFeedKey(
-                            feed.getFeed().getCustomer(), feed.getFeed().getFeedId()),
-                    row -> row)) {
-                rebuilder.adoptSettings(feed);
-            }
-        }
+        deposit.getFeedsList().forEach(feed -> adoptFeed(id, feed, deposit.getHasWholeFeeds()));
         groupKeys.forEach(rebuilder::adoptGroup);
         adoptLocalRecords(reservationKeys, recordAdopter);
+    }
+
+    /** A recovering domain can deposit the row of its backup, so the latest row is that of the latest change. */
+    private void adoptFeed(long id, FeedRecord deposited, boolean isWhole) {
+        Feed feed = deposited.getFeed();
+        ByteString key = StoreKeys.createFeedKey(feed.getCustomer(), feed.getFeedId());
+        DepositedRow latest = Deposits.getRow(log::find, key);
+        long order = latest.hasFeed()
+                ? Long.compare(feed.getChangedMs(), latest.getFeed().getChangedMs())
+                : 0;
+        if (order > 0 || (order == 0 && latest.getDepositId() <= id)) {
+            DepositedRow.Builder row = DepositedRow.newBuilder().setKey(key).setDepositId(id);
+            log.append(LogRecord.newBuilder().setDepositedRow(isWhole ? row.setFeed(feed) : row));
+            rebuilder.adoptFeed(deposited, isWhole);
+        }
     }
 
     /**

@@ -157,15 +157,28 @@ public final class ReceiptSealer {
 
     public DepositChunk sealDeposit(DepositChunk chunk) {
         long mac = computeMac(chunk);
+        DepositChunk plaintext = DepositChunk.newBuilder()
+                .setCompressedContent(DepositCompression.compressContent(chunk.getContent()))
+                .build();
         return chunk.toBuilder()
                 .setMac(mac)
-                .setContent(sealReceipt(DEPOSIT_KIND, mac, chunk))
+                .setContent(sealReceipt(DEPOSIT_KIND, mac, plaintext))
                 .build();
     }
 
     /** Returns null unless {@code sealed} is a result of {@link #sealDeposit} in this domain. */
     public @Nullable DepositChunk openDeposit(DepositChunk sealed) {
-        return openReceipt(DEPOSIT_KIND, computeMac(sealed), sealed.getContent(), DepositChunk.parser());
+        DepositChunk plaintext =
+                openReceipt(DEPOSIT_KIND, computeMac(sealed), sealed.getContent(), DepositChunk.parser());
+        // Format version 4 has sealed the chunk itself.
+        return plaintext == null || plaintext.getId() != 0
+                ? plaintext
+                : DepositChunk.newBuilder()
+                        .setId(sealed.getId())
+                        .setFirstId(sealed.getFirstId())
+                        .setChunkCount(sealed.getChunkCount())
+                        .setContent(DepositCompression.decompressContent(plaintext.getCompressedContent()))
+                        .build();
     }
 
     /** Returns whether this domain has sealed a chunk with the ID of {@code sealed}, whose content may be absent. */

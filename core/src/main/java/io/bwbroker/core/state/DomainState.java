@@ -169,13 +169,11 @@ public final class DomainState {
         LogEntry entry = RecordCodec.parseMessage(LogEntry.parser(), UnsafeByteOperations.unsafeWrap(serializedEntry));
         checkFormatVersion("a log entry", entry.getFormatVersion());
         Transaction durableTransaction = new Transaction.Direct(store, ledger, entry.getTimeMs());
-        for (ByteString record : entry.getRecordsList()) {
-            applyRecord(RecordCodec.decodeLoggedRecord(record), durableTransaction);
-        }
-        if (entry.getFormatVersion() < DepositTable.MIN_FORMAT_VERSION) {
-            deposits.discardContent();
-        }
         if (entry.getRecordsCount() > 0) {
+            deposits.beginEntry(entry.getFormatVersion());
+            for (ByteString record : entry.getRecordsList()) {
+                applyRecord(RecordCodec.decodeLoggedRecord(record), durableTransaction);
+            }
             writeHeader(durableTransaction);
         }
         ledger.finishEntry();

@@ -4,8 +4,10 @@ import static io.bwbroker.simulation.check.CheckedClient.CUSTOMER;
 
 import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.feed.DepositedRows;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.FeedStatus;
 import io.bwbroker.proto.GroupStatus;
@@ -45,6 +47,13 @@ final class DepositScenario {
     static FeedRevision.Builder createLabelRevision(String value) {
         return FeedRevision.newBuilder()
                 .setLabels(FeedRevision.Labels.newBuilder().putValues("camera", value));
+    }
+
+    /** Returns the row of {@code feed} without the progress that a recovery repeats. */
+    static Feed describeRow(FeedState feed) {
+        return DepositedRows.restoreFeed(feed.feed(), Feed.getDefaultInstance())
+                .setReleased(feed.feed().getReleased())
+                .build();
     }
 
     <T> ClientCall<T> callBroker(String domainId, BiConsumer<BrokerService, Consumer<Reply<T>>> invocation) {

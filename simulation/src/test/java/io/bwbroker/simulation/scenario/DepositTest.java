@@ -13,7 +13,6 @@ import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.config.DescriptorSerials;
 import io.bwbroker.core.model.feed.Deposits;
-import io.bwbroker.core.model.feed.FeedSettings;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Allocation;
@@ -502,15 +501,14 @@ class DepositTest {
                         .putLabels("match", "final")
                         .setMaxPriceMicros(1_000_000_000));
         deposits.reserve("spare", createRequest("z", 2_000).setDiverseFrom("feed"));
-        Feed expected = FeedSettings.extractSettings(deposits.getFeed("feed").feed());
+        Feed expected = DepositScenario.describeRow(deposits.getFeed("feed"));
 
         scenario.stop("a");
         restoreOriginWithForce(backup);
         scenario.start("a");
         scenario.runForMs(10_000);
 
-        assertThat(FeedSettings.extractSettings(deposits.getFeed("feed").feed()))
-                .isEqualTo(expected);
+        assertThat(DepositScenario.describeRow(deposits.getFeed("feed"))).isEqualTo(expected);
     }
 
     @Test

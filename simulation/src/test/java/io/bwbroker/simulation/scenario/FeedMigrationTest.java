@@ -46,8 +46,7 @@ class FeedMigrationTest {
                 .getLeader()
                 .getDiskStore()
                 .get(StoreKeys.createFeedKey(CUSTOMER, "feed"), Feed.parser())
-                .toBuilder()
-                .clearSettingsDigest();
+                .toBuilder();
         row.getIntentBuilder().setEndS(extension.getStartS());
         unrepairedEntries = List.of(
                 DomainState.serializeEntry(LogRecord.newBuilder().setFeedsReplayed(false)),

@@ -4,7 +4,6 @@ import static io.bwbroker.simulation.scenario.FeedScenario.START_S;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.Reply;
-import io.bwbroker.core.model.feed.FeedSettings;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.History;
@@ -224,7 +223,7 @@ class RestoreDifferentialTest {
             state.put(
                     "feed " + feedId,
                     List.of(
-                            FeedSettings.extractSettings(feed.feed()),
+                            DepositScenario.describeRow(feed),
                             feed.getNetMicros(),
                             feed.listBooked().stream()
                                     .map(Reservation::getRequestId)

@@ -52,13 +52,6 @@ public final class Deposits {
         return reservation.getPhase() != Reservation.Phase.UNDECIDED && !Reservations.isCommitting(reservation);
     }
 
-    /** Drops the request of {@code reservation} if its receipt has it. */
-    public static Reservation reduceReservation(Reservation reservation) {
-        return hasReceipt(reservation) && !reservation.getNeverConfirmed()
-                ? reservation.toBuilder().clearRequest().clearIntent().build()
-                : reservation;
-    }
-
     /** Returns whether {@code group} is as its call has recorded it, rather than decided or partly recovered. */
     public static boolean isSubmitted(Group group) {
         return group.getDecidedSequencesCount() == 0
@@ -77,7 +70,7 @@ public final class Deposits {
                 DepositedRow.getDefaultInstance());
     }
 
-    private static boolean hasReceipt(Reservation reservation) {
+    public static boolean hasReceipt(Reservation reservation) {
         return reservation.getPhase() != Reservation.Phase.REFUSED && reservation.getPathCount() > 0;
     }
 }

@@ -80,9 +80,10 @@ public final class FeedEditor {
         return this;
     }
 
-    /** Undoes the effect on the settings of a change that {@code deposited} already includes. */
+    /** Undoes the effect on the row of a change that {@code deposited} already includes. */
     public void restoreSettings(Feed deposited) {
-        FeedSettings.copySettings(deposited, feed);
+        Feed row = DepositedRows.restoreFeed(deposited, feed.build()).build();
+        feed.clear().mergeFrom(row);
         intent.clear().mergeFrom(deposited.getIntent());
         List.copyOf(reservationsById.values()).forEach(this::putReservation);
     }

@@ -11,10 +11,10 @@ import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.migration.FeedMigration;
 import io.bwbroker.core.migration.FeedStore;
+import io.bwbroker.core.migration.LegacyDeposits;
 import io.bwbroker.core.migration.LegacyMembers;
 import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.FeedEditor;
-import io.bwbroker.core.model.feed.FeedSettings;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.HealthReport;
 import io.bwbroker.core.model.feed.Reservations;
@@ -210,7 +210,7 @@ public final class Feeds implements FeedStore {
         return log.find(StoreKeys.createFeedKey(customer, feedId), Feed.parser());
     }
 
-    /** Returns the outcome of {@code decided} as a recovery has found it in a deposit, or null. The feed's deposited settings include it. */
+    /** Returns the outcome of {@code decided} as a recovery has found it in a deposit, or null. The feed's deposited row includes it. */
     @Nullable
     public Reservation findDeposited(Reservation decided) {
         if (state.getHeaderView().getIncarnation() == 0) {
@@ -476,7 +476,7 @@ public final class Feeds implements FeedStore {
         if (receipt == null) {
             editor.updateChangeTime(before, environment.getDomainTimeMs());
         } else if (isDeposited) {
-            editor.restoreSettings(before);
+            restoreRow(editor, before);
         } else {
             editor.selectLatestIntent(before, receipt, member);
         }
@@ -495,9 +495,6 @@ public final class Feeds implements FeedStore {
         if (index >= 0) {
             // This copy of the member has its left_behind.
             record.setReservation(record.getRelatedReservations(index)).removeRelatedReservations(index);
-        }
-        if (receipt != null) {
-            FeedSettings.clearMark(record.getFeedBuilder());
         }
         if (receipt != null
                 && before.getRecoveredIntentMs() > member.getArrivalMs()
@@ -540,7 +537,6 @@ public final class Feeds implements FeedStore {
         LogRecord.Builder record = LogRecord.newBuilder()
                 .setFeed(HealthReport.createRecord(feed, cause, getNowS(), clockGuard.getPastEndS()));
         feed.compactLabels(record.getFeedBuilder().getFeedBuilder());
-        FeedSettings.markIfChanged(record.getFeedBuilder());
         feed.listBooked().stream()
                 .filter(booked -> !booked.equals(log.findReservation(Reservations.createKey(booked))))
                 .forEach(record::addRelatedReservations);
@@ -632,10 +628,19 @@ public final class Feeds implements FeedStore {
         } else {
             editor.addMember(member, old);
             if (findDeposited(member) != null) {
-                editor.restoreSettings(before);
+                restoreRow(editor, before);
             }
         }
         return releasing;
+    }
+
+    private void restoreRow(FeedEditor editor, Feed before) {
+        boolean isWhole = Deposits.getRow(log::find, StoreKeys.createFeedKey(before.getCustomer(), before.getFeedId()))
+                .hasFeed();
+        editor.restoreSettings(
+                isWhole
+                        ? before
+                        : LegacyDeposits.completeFeed(before, editor.getState().feed()));
     }
 
     @Override

@@ -1,10 +1,12 @@
 package io.bwbroker.core.origin.rebuild;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.migration.LegacyDeposits;
+import io.bwbroker.core.model.feed.DepositedRows;
 import io.bwbroker.core.model.feed.Deposits;
-import io.bwbroker.core.model.feed.FeedSettings;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Requests;
@@ -17,6 +19,7 @@ import io.bwbroker.core.origin.transactions.Transactions;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.DepositedRow;
+import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRecord;
 import io.bwbroker.proto.Group;
@@ -24,9 +27,12 @@ import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Rebuilds the refusals, releases, groups and feed settings that this origin has lost, from its deposits. */
+/** Rebuilds the refusals, releases, groups and feeds that this origin has lost, from its deposits. */
 public record DepositRebuilder(
         DomainState state,
         LeaderLog log,
@@ -51,7 +57,7 @@ public record DepositRebuilder(
                 });
             }
         } else if (stored.getAttempt().equals(deposited.getAttempt())) {
-            Reservation updated = addDepositedFields(stored, deposited);
+            Reservation updated = restoreRow(deposited, stored);
             if (!updated.equals(stored)) {
                 appendRecord(LogRecord.newBuilder().addRelatedReservations(updated));
             }
@@ -124,20 +130,21 @@ public record DepositRebuilder(
     }
 
     /** The reservations of the feed may return before or after {@code deposited}. */
-    public void adoptSettings(FeedRecord deposited) {
-        Feed settings = deposited.getFeed();
-        Reservation first = feeds.findReservation(settings.getCustomer(), settings.getFeedId());
+    public void adoptFeed(FeedRecord deposited, boolean isWhole) {
+        Feed latest = deposited.getFeed();
+        Reservation first = feeds.findReservation(latest.getCustomer(), latest.getFeedId());
         FeedState stored = first != null && (Reservations.wasConfirmed(first) || Reservations.isCommitting(first))
                 ? feeds.getFeed(first)
-                : FeedState.findStored(log::find, settings.getCustomer(), settings.getFeedId());
+                : FeedState.findStored(log::find, latest.getCustomer(), latest.getFeedId());
         Feed before = stored == null ? Feed.newBuilder().setLacksFirst(true).build() : stored.feed();
-        Feed.Builder row = FeedSettings.copySettings(settings, before.toBuilder())
-                .clearSettingsDigest()
-                .setReleased((settings.getReleased() || before.getReleased())
+        Feed.Builder row = DepositedRows.restoreFeed(
+                        isWhole ? latest : LegacyDeposits.completeFeed(latest, before), before)
+                .setReleased((latest.getReleased() || before.getReleased())
                         && (stored == null || stored.listBooked().isEmpty()))
-                .setRecoveredIntentMs(Math.max(before.getRecoveredIntentMs(), settings.getChangedMs()));
-        if (before.getChangedMs() > settings.getChangedMs()) {
-            if (before.getChangedMs() > state.getHeaderView().getIncarnation() && before.getSettingsDigest() != 0) {
+                .setRecoveredIntentMs(Math.max(before.getRecoveredIntentMs(), latest.getChangedMs()));
+        if (before.getChangedMs() > latest.getChangedMs()) {
+            if (before.getChangedMs() > state.getHeaderView().getIncarnation()
+                    && !state.getHeaderView().getRecovery().getSuspended()) {
                 // The customer has changed the feed since a forced resume.
                 return;
             }
@@ -145,19 +152,50 @@ public record DepositRebuilder(
             row.setIntent(before.getIntent())
                     .setChangedBy(before.getChangedBy())
                     .setChangedMs(before.getChangedMs())
-                    .setDeleted(before.getDeleted() || settings.getDeleted());
+                    .setDeleted(before.getDeleted() || latest.getDeleted());
         }
-        Reservation labelled = feeds.findReservation(settings.getCustomer(), settings.getLabelledRequestId());
+        relistReleased(log, row, Reservation.getDefaultInstance());
+        Reservation labelled = feeds.findReservation(latest.getCustomer(), latest.getLabelledRequestId());
         if (labelled != null
                 && Deposits.hasOutcome(labelled)
                 && !row.getRequestIdsList().contains(labelled.getRequestId())) {
             row.clearLabelledRequestId()
                     .putAllLabels(Requests.getEffective(labelled).getLabelsMap());
         }
-        appendRecord(LogRecord.newBuilder().setFeed(deposited.toBuilder().setFeed(row)));
+        appendRecord(LogRecord.newBuilder()
+                .setFeed(FeedRecord.newBuilder()
+                        .setFeed(row)
+                        .addAllEvents(Iterables.filter(
+                                deposited.getEventsList(), event -> event.getType() == Event.Type.REVISED))));
     }
 
-    /** Stores the group with {@code key} once deposits have the outcome of its members. Its changes are part of the deposited settings. */
+    /**
+     * A row lists a released reservation until the feed's next change, and a recovery settles it at once. This lists in {@code row} again
+     * what its deposit lists. {@code unstored} is a reservation that is stored together with {@code row}.
+     */
+    static void relistReleased(LeaderLog log, Feed.Builder row, Reservation unstored) {
+        Set<String> listedIds = new HashSet<>(row.getRequestIdsList());
+        Feed deposited = Deposits.getRow(log::find, StoreKeys.createFeedKey(row.getCustomer(), row.getFeedId()))
+                .getFeed();
+        for (String requestId :
+                deposited.getChangedMs() < row.getChangedMs() ? List.<String>of() : deposited.getRequestIdsList()) {
+            if (listedIds.contains(requestId)) {
+                continue;
+            }
+            Reservation member = requestId.equals(unstored.getRequestId())
+                    ? unstored
+                    : log.findReservation(StoreKeys.createReservationKey(row.getCustomer(), requestId));
+            if (member != null
+                    && member.getPhase() == Reservation.Phase.RELEASED
+                    && Reservations.wasConfirmed(member)
+                    && Reservations.getFeedId(member).equals(row.getFeedId())) {
+                row.addRequestIds(requestId)
+                        .setSettledMicros(row.getSettledMicros() - Reservations.getNetMicros(member));
+            }
+        }
+    }
+
+    /** Stores the group with {@code key} once deposits have the outcome of its members. Its changes are part of the deposited feeds. */
     public void adoptGroup(ByteString key) {
         Group stored = log.findGroup(key);
         DepositedRow row = Deposits.getRow(log::find, key);
@@ -177,30 +215,10 @@ public record DepositRebuilder(
         }
     }
 
-    /** Returns {@code rebuilt} with the fields of {@code deposited} that no receipt has. */
-    static Reservation addDepositedFields(Reservation rebuilt, Reservation deposited) {
-        Reservation.Builder result =
-                rebuilt.toBuilder().clearEarlierRefusals().addAllEarlierRefusals(deposited.getEarlierRefusalsList());
-        copyLists(deposited, result);
-        result.setTiersPresumed(rebuilt.getTiersPresumed() || deposited.getTiersPresumed());
-        if (deposited.hasEffectiveRequest()) {
-            result.setEffectiveRequest(deposited.getEffectiveRequest());
-        }
-        if (deposited.hasExtraTimes()) {
-            result.setExtraTimes(deposited.getExtraTimes());
-        }
-        return result.build();
-    }
-
-    /** These lists depend on what the feed had at the time, and a recovery returns its reservations in another order. */
-    static void copyLists(Reservation deposited, Reservation.Builder rebuilt) {
-        rebuilt.clearLeftBehind().addAllLeftBehind(deposited.getLeftBehindList());
-        if (!Reservations.isUnreleased(deposited)) {
-            rebuilt.clearExtensions()
-                    .addAllExtensions(deposited.getExtensionsList())
-                    .clearBackups()
-                    .addAllBackups(deposited.getBackupsList());
-        }
+    static Reservation restoreRow(Reservation deposited, Reservation rebuilt) {
+        return rebuilt.getPhase() == Reservation.Phase.REFUSED || deposited.getPhase() == Reservation.Phase.REFUSED
+                ? rebuilt
+                : DepositedRows.restoreReservation(LegacyDeposits.completeReservation(deposited, rebuilt), rebuilt);
     }
 
     /** After a forced resume, the ID of a lost group may have been used again. */

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.model.feed.DepositedRows;
 import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.store.StoreKeys;
@@ -104,7 +105,7 @@ public record ReservationRebuilder(
                     .build();
             Reservation deposited = feeds.findDeposited(reservation);
             if (deposited != null) {
-                reservation = DepositRebuilder.addDepositedFields(reservation, deposited);
+                reservation = DepositRebuilder.restoreRow(deposited, reservation);
             }
         } else if (!reservation.getAttempt().equals(local.key())) {
             environment.logEvent(
@@ -132,6 +133,9 @@ public record ReservationRebuilder(
         LogRecord.Builder record = feeds.createRecord(reservation, release.getFeed());
         addDepositedLists(record.getReservationBuilder());
         record.getRelatedReservationsBuilderList().forEach(this::addDepositedLists);
+        if (record.getFeed().hasFeed()) {
+            DepositRebuilder.relistReleased(log, record.getFeedBuilder().getFeedBuilder(), record.getReservation());
+        }
         return addUnreportedIds(record);
     }
 
@@ -164,7 +168,7 @@ public record ReservationRebuilder(
     private void addDepositedLists(Reservation.Builder rebuilt) {
         Reservation deposited = feeds.findDeposited(rebuilt.build());
         if (deposited != null) {
-            DepositRebuilder.copyLists(deposited, rebuilt);
+            DepositedRows.copyLists(deposited, rebuilt);
         }
     }
 
