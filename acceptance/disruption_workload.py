@@ -20,10 +20,10 @@ from acceptance.operator_calls import (
 from acceptance.times import DAY_S, HOUR_S, format_time, parse_time, wait_until
 from acceptance.topology import Json, list_links
 
+WITHDRAWAL_PROBABILITY = 0.3
+
 
 class DisruptionWorkload(ChangeWorkload):
-    withdrawal_probability = 0.3
-
     def __init__(self, cluster: Cluster) -> None:
         super().__init__(cluster)
         self._feeds: Feeds = {(name, customer): [] for name in self._site_domain_ids for customer in ("", "jelvane")}
@@ -89,7 +89,7 @@ class DisruptionWorkload(ChangeWorkload):
             link_id = generator.choice(document["path"] * 3 + list_links(document))
             start_s = parse_time(document["start"])
             outage, _ = declare_outage(self._cluster, outage_id, link_id, start_s, start_s + HOUR_S)
-            if generator.random() < self.withdrawal_probability:
+            if generator.random() < WITHDRAWAL_PROBABILITY:
                 self._stop_event.wait(generator.uniform(0, 0.3))
                 withdraw_outage(self._cluster, outage_id, outage)
 
@@ -104,25 +104,3 @@ class DisruptionWorkload(ChangeWorkload):
                 origin = self._cluster.domains[document["hops"][0]["domain"]]
                 state = origin.call_until_final("GET", document["request_id"]).body["state"]
                 assert state == "released", f"{document['reservation_id']} has state={state} after its termination"
-
-
-class IsolatedDisruptionWorkload(DisruptionWorkload):
-    """The operators disrupt reservations that no client changes, and withdraw no outage during its reroute."""
-
-    withdrawal_probability = 0
-
-    def _draw_confirmations(self, seed: int, interval_s: float) -> Iterator[tuple[random.Random, Json]]:
-        """Books each for an hour of its own. The clients' reservations never use the hours 13 to 18 of a day."""
-        generator = random.Random(seed)
-        slot_indexes = itertools.count()
-        while not self._stop_event.wait(generator.uniform(0, 2 * interval_s)):
-            index = next(self._request_indexes)
-            hour_index, day_index = divmod(next(slot_indexes), 300)
-            start_s = self._first_start_s + day_index * DAY_S + (13 + 2 * (seed % 2) + hour_index % 2) * HOUR_S
-            body = self._create_body(generator, index)
-            body.update(start=format_time(start_s), duration_s=HOUR_S)
-            origin = self._cluster.domains[body["source"].removeprefix("site-")]
-            self.requests[f"feed-{index}"] = (origin, body)
-            response = origin.call_until_final("PUT", f"feed-{index}", body)
-            if response.status == 201:
-                yield generator, response.body

@@ -19,6 +19,9 @@ HOLD, COMMIT, HELD, COMMITTED = 1, 2, 7, 9
 VARINT, LENGTH_DELIMITED, START_GROUP, END_GROUP = 0, 2, 3, 4
 # The field numbers of SignalBatch and Signal in signalling.proto.
 SIGNALS_FIELD, TYPE_FIELD, ATTEMPT_FIELD, OFFERS_FIELD = 1, 1, 2, 3
+BORDER_MESSAGE_FIELD = 31
+# Those of BorderMessage and Evidence in recovery.proto.
+EVIDENCE_FIELD, LAST_DEPOSIT_FIELD = 1, 120
 PROTOCOL_VERSION = 1
 LEADER_TERM = 1000
 
@@ -75,6 +78,8 @@ def send_frame(connection: ssl.SSLSocket, frame_type: int, payload: bytes) -> No
 
 def serve_session(connection: ssl.SSLSocket, offer: bytes, session_event: threading.Event) -> None:
     send_frame(connection, HELLO, struct.pack("!I", PROTOCOL_VERSION))
+    evidence = encode_field(BORDER_MESSAGE_FIELD, encode_field(EVIDENCE_FIELD, encode_field(LAST_DEPOSIT_FIELD, b"")))
+    unsent_signals = encode_field(SIGNALS_FIELD, evidence)
     with connection.makefile("rb") as frames, suppress(OSError):
         while header := frames.read(5):
             length, frame_type = struct.unpack("!IB", header)
@@ -84,8 +89,9 @@ def serve_session(connection: ssl.SSLSocket, offer: bytes, session_event: thread
             elif frame_type == HEARTBEAT:
                 session_event.set()
                 send_frame(connection, HEARTBEAT, b"")
-            elif frame_type == SIGNALS and (answers := answer_signals(payload, offer)):
+            elif frame_type == SIGNALS and (answers := unsent_signals + answer_signals(payload, offer)):
                 send_frame(connection, SIGNALS, answers)
+                unsent_signals = b""
 
 
 @contextmanager

@@ -1,31 +1,25 @@
-"""Upgrades a federation from an earlier release under load. scripts/check-upgrade builds those releases and runs it.
+"""Upgrades a federation from the previous release under load. scripts/check-upgrade builds that release and runs it.
 
     OLD_LAUNCHER=CHECKOUT/bwbroker scripts/check-acceptance acceptance.rolling_upgrade
 """
 
-import math
 import os
 from signal import SIGKILL, SIGTERM, Signals
-from typing import ClassVar
 from unittest import mock
 
 from acceptance import test_change_faults
 from acceptance.case import FaultTestCase
 from acceptance.cluster import Node, run_command, signal_nodes
 from acceptance.disruption_promises import find_disruption_violations
-from acceptance.disruption_workload import DisruptionWorkload, IsolatedDisruptionWorkload
+from acceptance.disruption_workload import DisruptionWorkload
 from acceptance.feed_workload import EXPENSIVE_ROUTE
-from acceptance.promises import compute_credit_micros, find_answer_times
-from acceptance.record import Record
 from acceptance.times import wait_until
-from acceptance.topology import Json
 
 
 class RollingUpgradeTest(FaultTestCase):
     topology = test_change_faults.TOPOLOGY
-    workload_class: ClassVar[type[DisruptionWorkload]] = IsolatedDisruptionWorkload
+    workload_class = DisruptionWorkload
     workload: DisruptionWorkload
-    needs_upgraded_origins = False
 
     def setUp(self) -> None:
         # The launcher may have to build first, which must not happen while nodes are down.
@@ -76,36 +70,4 @@ class RollingUpgradeTest(FaultTestCase):
             self.assertLess(response.status, 500, response)
             wait_until("both old nodes stop", lambda: not leader.find_pid() and not outdated.find_pid())
             self.upgrade_nodes([])
-            if self.needs_upgraded_origins:
-                self.upgrade_nodes(self.cluster.list_nodes("b", "c", "d"))
         self.assert_consistent_records()
-
-
-def compute_raced_credit_micros(record: Record, reservation: Json, domain_id: str) -> int:
-    """Also accepts the credit of a disruption, if an operator sent one before a client saw the release."""
-    credit_micros = compute_credit_micros(record, reservation, domain_id)
-    disrupted = reservation | {"disruptions": [{"start": reservation["start"]}]}
-    disrupted_micros = compute_credit_micros(record, disrupted, domain_id)
-    if credit_micros == disrupted_micros or reservation["credit_micros_by_domain"][domain_id] != disrupted_micros:
-        return credit_micros
-    reservation_id = reservation["reservation_id"]
-    sent_times_s = [outage.sent_s for outage in record.outages if outage.affects(reservation)]
-    sent_times_s.append(record.termination_sent_s.get(reservation_id, math.inf))
-    is_raced = min(sent_times_s) < find_answer_times(record, "state", "released")[reservation_id]
-    return disrupted_micros if is_raced or "disruptions" in reservation else credit_micros
-
-
-class RacingDisruptionUpgradeTest(RollingUpgradeTest):
-    """Outages and terminations race with the clients' changes.
-
-    Beside an earlier release, the order in each domain decides whether it credits its setup fee, and no listing shows
-    that order. So a raced reservation may have the credit of either order.
-    """
-
-    workload_class = DisruptionWorkload
-    # An origin on afa51d9 does not reroute after the withdrawal of an access link's outage, until it is upgraded.
-    needs_upgraded_origins = True
-
-    def setUp(self) -> None:
-        super().setUp()
-        self.enterContext(mock.patch("acceptance.promises.compute_credit_micros", compute_raced_credit_micros))

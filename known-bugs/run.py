@@ -57,15 +57,10 @@ def check_case(case: tuple[str, str]) -> bool:
 
 def run_cases() -> int:
     parser = argparse.ArgumentParser("check-known-bugs", description=__doc__)
-    parser.add_argument("bug_ids", nargs="*", metavar="BUG_ID", help="default: all outside known-bugs/upgrade/")
-    parser.add_argument("--upgrade", action="store_true", help="without a BUG_ID, run those in known-bugs/upgrade/")
+    parser.add_argument("bug_ids", nargs="*", metavar="BUG_ID", help="default: all")
     parser.add_argument("--jobs", type=int, default=1, metavar="N", help="run up to N clusters at a time")
     options = parser.parse_args()
-    cases = [
-        (bug_id, command)
-        for bug_id, command in read_cases()
-        if (bug_id in options.bug_ids if options.bug_ids else command.startswith("upgrade/") == options.upgrade)
-    ]
+    cases = [(bug_id, command) for bug_id, command in read_cases() if not options.bug_ids or bug_id in options.bug_ids]
     if unknown_ids := set(options.bug_ids) - {bug_id for bug_id, _ in cases}:
         parser.error(f"docs/known-issues.md has no script for bug_ids={sorted(unknown_ids)}")
     subprocess.run([LAUNCHER, "--version"], check=True)

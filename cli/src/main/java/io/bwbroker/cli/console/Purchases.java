@@ -10,7 +10,6 @@ import io.bwbroker.client.FeedRevision;
 import io.bwbroker.client.Group;
 import io.bwbroker.client.Json;
 import io.bwbroker.client.Quote;
-import io.bwbroker.client.RejectedException;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationRequest;
 import io.bwbroker.client.WrittenOffException;
@@ -74,12 +73,7 @@ record Purchases(Viewer viewer, FeedIndex index) {
         if (parameters.getFlag("quote_first")) {
             requestsById.forEach((requestId, request) -> requireAvailable(client, requestId, request));
         }
-        Group group;
-        try {
-            group = client.reserveGroup(parameters.getText("group_id"), requestsById, revisionsByFeedId);
-        } catch (RejectedException rejection) {
-            group = LegacyPurchases.bookRejectedGroup(client, parameters, rejection);
-        }
+        Group group = client.reserveGroup(parameters.getText("group_id"), requestsById, revisionsByFeedId);
         try {
             index.getMonitor(origin)
                     .refreshSummaries(
@@ -139,7 +133,7 @@ record Purchases(Viewer viewer, FeedIndex index) {
                 key.origin(), key.feedId(), null, revision, quote, computeRunningMicros(client, key.feedId(), quote));
     }
 
-    static long getCreditMicros(Quote quote) {
+    private static long getCreditMicros(Quote quote) {
         return Objects.requireNonNullElse(quote.replacedCreditMicros(), 0L);
     }
 

@@ -143,10 +143,8 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public void onLeadershipGained(int term) {
         LeaderLog log = new LeaderLog(term, state, store, environment::getDomainTimeMs);
-        // A domain's first leader has nothing to lose. A leader of afa51d9 logs neither an epoch nor its term.
-        boolean verified = !state.isBootstrapped()
-                || state.getHeader().getVerifiedTerm() >= firstLiveTerm
-                || (state.getHeader().getEpoch() == 0 && firstLiveTerm < term);
+        // A domain's first leader has nothing to lose.
+        boolean verified = !state.isBootstrapped() || state.getHeader().getVerifiedTerm() >= firstLiveTerm;
         onLeaderObserved(term);
         sessions = new SessionTable();
         startHandlers(log, verified);

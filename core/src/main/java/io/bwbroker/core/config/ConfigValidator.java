@@ -84,9 +84,7 @@ public final class ConfigValidator {
                 validateDescriptor(descriptor);
                 checkCurrency(descriptor, own);
                 checkLinkIdsUnused(descriptor.getId(), listLinkIds(descriptor), config.getDirectory());
-                if (!change.getAddsOnlyNewerCas()) {
-                    DescriptorSerials.checkNotOutdated(descriptor, config.getDirectory());
-                }
+                DescriptorSerials.checkNotOutdated(descriptor, config.getDirectory());
             }
             case ADD_LINK -> {
                 validateLink(domainId, change.getAddLink().getLink());

@@ -271,8 +271,6 @@ public final class NoticeSender {
                     local.getUpstreamDomain(),
                     createSignal(Signal.Type.DISRUPTED, local, disruption).build());
         } else if (recording.getAsBoolean() && state.getHeaderView().getFeedsReplayed()) {
-            // An earlier release drops both flags, and ignores the answer only because its end differs from the
-            // notice's.
             Runnable onDeferred = () -> relayAnswer(
                     local,
                     disruption.toBuilder()

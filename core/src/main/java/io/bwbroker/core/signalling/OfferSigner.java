@@ -49,7 +49,7 @@ public final class OfferSigner {
                 .getFirst();
     }
 
-    /** A domain of format version 3 drops all parts and their MACs, so {@code offerMac} cannot cover them. Returns 0 without parts. */
+    /** {@code offerMac} does not cover the parts, so it stays valid if a domain drops them. Returns 0 without parts. */
     long computePartsMac(long offerMac, OfferList offer, OfferList downstreamOffers) {
         if (!offer.hasParts() && !downstreamOffers.hasParts()) {
             return 0;

@@ -12,7 +12,6 @@ import io.bwbroker.client.OperatorClient.Decision;
 import io.bwbroker.client.OperatorClient.Hold;
 import io.bwbroker.client.OperatorClient.LedgerEntry;
 import io.bwbroker.client.OperatorClient.LinkLoad;
-import io.bwbroker.client.RejectedException;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationFilter;
 import java.time.Instant;
@@ -79,16 +78,7 @@ final class ApiDomainRecords implements DomainRecords, AutoCloseable {
 
     @Override
     public Instant getLossEnd() {
-        JsonNode recovery;
-        try {
-            recovery = operator.call("GET", "/v1/domain/recovery", null);
-        } catch (RejectedException failure) {
-            if (failure.getStatusCode() != 404) {
-                throw failure;
-            }
-            // A node of an older release does not recover.
-            return Instant.MIN;
-        }
+        JsonNode recovery = operator.call("GET", "/v1/domain/recovery", null);
         if (!recovery.path("state").asText().equals("serving")) {
             return Instant.MAX;
         }

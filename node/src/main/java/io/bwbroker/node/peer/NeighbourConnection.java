@@ -29,6 +29,9 @@ final class NeighbourConnection {
     private final PeerConnection connection;
     private Status remoteStatus = new Status(NO_TERM, NO_TERM, false);
     private int silentTickCount;
+    private boolean hasReceivedSignals;
+    private int earlyHeartbeatCount;
+    private boolean refused;
     private long lastTickTimeNs;
     private long lastFrameTimeNs = System.nanoTime();
 
@@ -61,6 +64,27 @@ final class NeighbourConnection {
     void recordFrame() {
         silentTickCount = 0;
         lastFrameTimeNs = System.nanoTime();
+    }
+
+    /** Returns whether this is the first frame of signals. */
+    boolean recordSignals() {
+        boolean isFirst = !hasReceivedSignals;
+        hasReceivedSignals = true;
+        return isFirst;
+    }
+
+    /** Returns the number of heartbeats that have preceded the first frame of signals. */
+    int recordHeartbeat() {
+        return hasReceivedSignals ? earlyHeartbeatCount : ++earlyHeartbeatCount;
+    }
+
+    /** Records that this end closes the connection because of the neighbour's release. */
+    void markRefused() {
+        refused = true;
+    }
+
+    boolean isRefused() {
+        return refused;
     }
 
     boolean hasReceivedFrame(long periodMs) {

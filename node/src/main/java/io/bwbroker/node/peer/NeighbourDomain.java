@@ -21,6 +21,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The connections to one neighbour's nodes, and the choice of the one that carries the session.
@@ -29,8 +31,12 @@ import org.jspecify.annotations.Nullable;
  * connection to it. Each leader selects the open connection whose remote node announces the highest leader term, and
  * the session exists once both ends have selected the same connection. A selection ends only by closing the
  * connection, so no frame of one session can reach another.
+ *
+ * <p>A leader of an unsupported release loses its first session, and is not selected again. Its connections stay open as
+ * standby connections, so both domains count the other as unreachable, and neither dials again.
  */
 final class NeighbourDomain implements PeerEndpoint.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(NeighbourDomain.class);
     private static final PeerEndpoint.Limits LIMITS = new PeerEndpoint.Limits(SignalWriter.MAX_BATCH_BYTES, 4 << 20);
     private static final long MAX_UNSENT_KERNEL_BYTES = 128 << 10;
     private static final ByteBuffer EMPTY_PAYLOAD = ByteBuffer.allocate(0);
@@ -64,6 +70,9 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
     /** The local leader term in which the listener was told of a session that it still considers established. */
     private int reportedTerm = NO_TERM;
 
+    /** The term of the neighbour's leader that runs an unsupported release. */
+    private int refusedTerm = NO_TERM;
+
     /** The probes that this follower has sent since its leader began to ask for them. */
     private long probeCount;
 
@@ -92,7 +101,8 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
                                     || Transports.hasReceivedAck(channel, SESSION_SILENCE_MS)));
         }
         if (owner.getLeaderTerm() != NO_TERM) {
-            return endpointsByNodeId.values().stream().anyMatch(PeerEndpoint::isHandshaking);
+            // Another leader of this domain would refuse the neighbour too, so a refusal is no reason for a transfer.
+            return refusedTerm != NO_TERM || endpointsByNodeId.values().stream().anyMatch(PeerEndpoint::isHandshaking);
         }
         return connections.values().stream()
                 .anyMatch(connection -> connection.getRemoteStatus().leaderTerm() != NO_TERM
@@ -181,7 +191,11 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
 
     @Override
     public void onDisconnected(PeerConnection peerConnection) {
-        connections.remove(peerConnection);
+        NeighbourConnection removed = connections.remove(peerConnection);
+        if (removed != null && !removed.isRefused() && removed.getRemoteStatus().leaderTerm() == refusedTerm) {
+            // The refused leader may have stopped, and a restore after its upgrade can repeat its term.
+            refusedTerm = NO_TERM;
+        }
         updateSession();
     }
 
@@ -194,7 +208,12 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
         List<PeerSignal> signals = peerConnection.getSignalCodec().decodeSignals(payload);
         return () -> {
             acceptSessionFrame(peerConnection, type);
-            owner.getListener().onSignals(domainId, signals);
+            NeighbourConnection connection = Objects.requireNonNull(selected);
+            if (connection.recordSignals() && !PeerReleases.isSupported(signals)) {
+                refuseLeader(connection);
+            } else {
+                owner.getListener().onSignals(domainId, signals);
+            }
         };
     }
 
@@ -206,10 +225,27 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
         }
         Session current = acceptSessionFrame(peerConnection, type);
         switch (type) {
-            case HEARTBEAT -> {}
+            case HEARTBEAT -> {
+                NeighbourConnection connection = Objects.requireNonNull(selected);
+                if (connection.recordHeartbeat() > PeerReleases.MAX_HEARTBEATS_BEFORE_SIGNALS) {
+                    refuseLeader(connection);
+                }
+            }
             case REQUEST, RESPONSE, FAILURE -> current.requests().handleChunk(type, ByteBuffer.wrap(payload));
             default -> throw new ProtocolException(type + " frame on a connection between neighbours");
         }
+    }
+
+    private void refuseLeader(NeighbourConnection connection) {
+        refusedTerm = connection.getRemoteStatus().leaderTerm();
+        connection.markRefused();
+        LOG.warn(
+                "event=neighbour_unsupported detail=\"{} runs a release before {}, and counts as unreachable."
+                        + " Its operator must upgrade it to {} or later.\"",
+                domainId,
+                PeerReleases.OLDEST_SUPPORTED,
+                PeerReleases.OLDEST_SUPPORTED);
+        updateSession();
     }
 
     private NeighbourConnection recordFrame(PeerConnection peerConnection) {
@@ -263,7 +299,7 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
         updateDialSchedules();
     }
 
-    /** Returns null unless this node leads. The selected connection wins a tie. */
+    /** Returns null unless this node leads, and has not refused that leader. The selected connection wins a tie. */
     private @Nullable NeighbourConnection findLeaderConnection() {
         NeighbourConnection best = null;
         int bestTerm = NO_TERM;
@@ -275,7 +311,7 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
                 bestTerm = term;
             }
         }
-        return owner.getLeaderTerm() == NO_TERM ? null : best;
+        return owner.getLeaderTerm() == NO_TERM || bestTerm == refusedTerm ? null : best;
     }
 
     private void closeSelection() {

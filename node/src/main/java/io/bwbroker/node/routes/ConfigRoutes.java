@@ -17,7 +17,6 @@ import io.bwbroker.node.http.Route;
 import io.bwbroker.node.http.RouteTable;
 import io.bwbroker.node.http.transport.Response;
 import io.bwbroker.node.json.ProtoJson;
-import io.bwbroker.node.security.LegacyDescriptors;
 import io.bwbroker.node.security.Pem;
 import io.bwbroker.node.security.TokenGenerator;
 import io.bwbroker.proto.AddLink;
@@ -115,9 +114,7 @@ public final class ConfigRoutes {
             return;
         }
         ConfigChange change = DescriptorSerials.assignSerial(
-                LegacyDescriptors.compareCas(
-                        edit.change().build(), broker.getLocalView().getConfig().getDirectory()),
-                broker.getLocalView().getTimeMs());
+                edit.change().build(), broker.getLocalView().getTimeMs());
         call.<DomainConfig>callBroker(
                 callback -> broker.changeConfig(
                         call.getCredential().getId(), change, callback.andThen(_ -> answered.complete(true))),

@@ -11,7 +11,6 @@ import com.google.common.primitives.Bytes;
 import io.bwbroker.node.network.DescriptorBudget;
 import io.bwbroker.node.security.CertificateAuthority;
 import io.bwbroker.node.security.CertifiedKey;
-import io.bwbroker.proto.SignalBatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -24,9 +23,7 @@ import org.junit.jupiter.api.Test;
 
 /** The target is a-n0, the arbiter of all its connections, so it sends HELLO only to a peer that it has accepted. */
 class InvalidPeerTest extends PeerTestBase {
-    private static final byte[] SIGNAL_FRAME = encodeFrame(
-            FrameType.SIGNALS,
-            SignalBatch.newBuilder().addSignals(createSignal(1)).build().toByteArray());
+    private static final byte[] SIGNAL_FRAME = RawPeer.encodeSignals(createSignal(1));
 
     private TestPeer target;
 
@@ -159,7 +156,7 @@ class InvalidPeerTest extends PeerTestBase {
     private RawPeer openSession() throws IOException {
         RawPeer peer = RawPeer.connect(target, domainB.issueCertificate(0)).exchangeHello();
         target.events.clear();
-        peer.write(encodeStatus(1, 1));
+        peer.write(encodeStatus(1, 1)).write(RawPeer.encodeSignals(TestPeer.EVIDENCE));
         TestPeer.waitUntil(() -> assertThat(target.events).contains("+b"));
         return peer;
     }

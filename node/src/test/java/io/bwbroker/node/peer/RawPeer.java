@@ -3,6 +3,8 @@ package io.bwbroker.node.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.node.security.CertifiedKey;
+import io.bwbroker.proto.Signal;
+import io.bwbroker.proto.SignalBatch;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -53,6 +55,12 @@ final class RawPeer implements AutoCloseable {
                 .put((byte) type.getCode())
                 .put(payload)
                 .array();
+    }
+
+    static byte[] encodeSignals(Signal signal) {
+        return encodeFrame(
+                FrameType.SIGNALS,
+                SignalBatch.newBuilder().addSignals(signal).build().toByteArray());
     }
 
     static byte[] encodeHello(int version) {

@@ -3,12 +3,16 @@ package io.bwbroker.node.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.bwbroker.core.api.NeighbourListener;
+import io.bwbroker.core.signalling.FeatureLevels;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.network.EventLoops;
 import io.bwbroker.node.network.Transports;
 import io.bwbroker.node.security.NodeIdentity;
+import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.Directory;
+import io.bwbroker.proto.Evidence;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.raft.replica.GroupTransport;
 import io.bwbroker.raft.replica.Replica;
@@ -30,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 /** A {@link PeerNetwork} on its own event loop, which records what its listeners receive. */
 final class TestPeer implements AutoCloseable, NeighbourListener, GroupTransport.Listener {
     static final int TIMEOUT_S = 60;
+    /** The first signal of a session. */
+    static final Signal EVIDENCE = createEvidenceSignal(Evidence.newBuilder().setFeatureLevel(FeatureLevels.CURRENT));
 
     final NodeConfig config;
     final PeerNetwork network;
@@ -69,6 +75,13 @@ final class TestPeer implements AutoCloseable, NeighbourListener, GroupTransport
 
     static Signal createSignal(long number) {
         return Signal.newBuilder().setReleasedAtS(number).build();
+    }
+
+    static Signal createEvidenceSignal(Evidence.Builder evidence) {
+        return Signal.newBuilder()
+                .setBorderMessage(
+                        BorderMessage.newBuilder().setEvidence(evidence).build().toByteString())
+                .build();
     }
 
     <T> T callOnLoop(Callable<T> task) {
@@ -143,6 +156,8 @@ final class TestPeer implements AutoCloseable, NeighbourListener, GroupTransport
 
     @Override
     public void onNeighbourConnected(String domainId) {
+        network.getNeighbours().sendSignal(domainId, EVIDENCE);
+        network.getNeighbours().flush();
         events.add("+" + domainId);
     }
 
@@ -157,7 +172,17 @@ final class TestPeer implements AutoCloseable, NeighbourListener, GroupTransport
         if (signal.getReleasedAtS() < 0) {
             throw new IllegalStateException("defect in the listener");
         }
-        signals.add(signal);
+        if (!isEvidence(signal)) {
+            signals.add(signal);
+        }
+    }
+
+    private static boolean isEvidence(Signal signal) {
+        try {
+            return BorderMessage.parseFrom(signal.getBorderMessage()).hasEvidence();
+        } catch (InvalidProtocolBufferException _) {
+            return false;
+        }
     }
 
     @Override

@@ -191,10 +191,6 @@ final class BatchSender {
             }
             boolean changed = batch.streamFeeds()
                     .anyMatch(feed -> feed.origin().equals(batch.origin()) && hasChanged(feed, origin));
-            // An origin that runs adc90eb rejects the preconditions as unknown fields.
-            if (!changed && String.valueOf(failure.getMessage()).contains("expected_changed_by")) {
-                return sendGroup(batch, origin, false);
-            }
             outdated.compareAndSet(false, changed);
             throw failure;
         }

@@ -5,7 +5,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.OperatorClient;
 import io.bwbroker.client.OutcomeUnknownException;
-import io.bwbroker.client.RejectedException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -73,17 +72,9 @@ final class FederationReconciler {
 
     /** A former neighbour with entries in the period is included, so that its border is reported as not compared. */
     private List<Neighbour> listNeighbours(OperatorClient client) {
-        String path = "/v1/domain/neighbours";
-        try {
-            return client.list(
-                    path + "?billed_since=" + Objects.requireNonNullElse(from, Instant.EPOCH), Neighbour.class);
-        } catch (RejectedException rejection) {
-            if (rejection.getStatusCode() != 400) {
-                throw rejection;
-            }
-            // A node of adc90eb does not know the parameter.
-            return client.list(path, Neighbour.class);
-        }
+        return client.list(
+                "/v1/domain/neighbours?billed_since=" + Objects.requireNonNullElse(from, Instant.EPOCH),
+                Neighbour.class);
     }
 
     private PairResult reconcilePair(String domainId, String neighbourId, OperatorClient client) {

@@ -123,8 +123,6 @@ public final class SignalCodec {
                     signals.add(new PeerSignal.Message(
                             input.readMessage(SIGNAL_PARSER, ExtensionRegistryLite.getEmptyRegistry())));
                 case SignalBatch.VERSION_FIELD_NUMBER << 3 -> neighbourDecodesFlat = input.readUInt32() >= VERSION;
-                case SignalBatch.HOLD_FIELD_NUMBER << 3 | BYTES ->
-                    signals.add(createHold(new AttemptKey(input.readByteArray()), AttemptSignal.NO_NUMBER));
                 default -> input.skipField(tag);
             }
         }
@@ -156,11 +154,7 @@ public final class SignalCodec {
             throw new IOException("a numbered attempt has size=" + bytes.length);
         }
         AttemptKey attempt = new AttemptKey(bytes);
-        return createHold(attempt, received.add(attempt));
-    }
-
-    private static AttemptSignal createHold(AttemptKey attempt, long number) {
-        return new AttemptSignal(Signal.Type.HOLD, attempt, OfferList.EMPTY, ReceiptList.EMPTY, number);
+        return new AttemptSignal(Signal.Type.HOLD, attempt, OfferList.EMPTY, ReceiptList.EMPTY, received.add(attempt));
     }
 
     private boolean writeHeld(AttemptSignal held, FrameWriter frame) {

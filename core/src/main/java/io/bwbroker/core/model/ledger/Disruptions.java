@@ -169,7 +169,7 @@ public final class Disruptions {
                 .toList();
     }
 
-    /** Adds {@code disruptions} to a {@code RELEASE} or {@code RELEASED}. An earlier release reads only the first ones, so those include the terminations. */
+    /** Adds {@code disruptions} to a {@code RELEASE} or {@code RELEASED}. The terminations come first. */
     public static Signal.Builder addDisruptions(Signal.Builder signal, List<Disruption> disruptions) {
         if (disruptions.size() <= MAX_COUNT) {
             return signal.addAllDisruptions(disruptions);

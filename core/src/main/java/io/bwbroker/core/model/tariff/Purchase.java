@@ -52,7 +52,7 @@ public record Purchase(Offer offer, Block block) {
         if (offer.getPartsCount() > 0) {
             return computeRefundMicros(block, releasedAtS);
         }
-        // A neighbour of format version 3 must get the same micros, so this does not round through a share.
+        // A neighbour must get the same micros, so this does not round through a share.
         return computeRefundableCentimicros(releasedAtS)
                 .multiply(BigInteger.valueOf(unused.getEndS() - unused.getStartS()))
                 .divide(BigInteger.valueOf(block.getEndS() - block.getStartS()).multiply(HUNDRED))
@@ -67,7 +67,7 @@ public record Purchase(Offer offer, Block block) {
                         .multiply(HUNDRED));
     }
 
-    /** Returns what an offer without parts retains of {@code kept}. An origin of format version 3 states a cost with this rounding. */
+    /** Returns what an offer without parts retains of {@code kept}. Every domain of a path must round alike. */
     private long computeRetainedMicros(Block kept, long takeoverS) {
         long retainedMicros = BigInteger.valueOf(offer.getUsageMicros())
                 .multiply(HUNDRED)

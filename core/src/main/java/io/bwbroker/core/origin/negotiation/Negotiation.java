@@ -255,7 +255,6 @@ public abstract class Negotiation extends Operation {
                         : ReplacementProofs.addProofs(
                                         getAttemptContext().toBuilder(), replacedAttemptRecord, decoded.key())
                                 .addAllDisruptions(listReplacedDisruptions())
-                                .setKeepsPrice(true)
                                 .build());
         negotiations.attempts.registerAttempt(local, this);
         return addReplacedAttempts(local);

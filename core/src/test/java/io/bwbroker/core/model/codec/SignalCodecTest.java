@@ -77,20 +77,17 @@ class SignalCodecTest {
     }
 
     @Test
-    void speaksVersion2WithANeighbourThatAnnouncesIt() throws IOException {
+    void sendsBatchesUntilTheNeighbourAnnouncesFlatFrames() throws IOException {
         SignalCodec codec = new SignalCodec();
-        Signal hold = createSignal(Signal.Type.HOLD, 1).build();
         Signal abort = createSignal(Signal.Type.ABORT, 1).build();
-        ByteString receivedCount = ByteString.fromHex("1801");
+        ByteString unknownField = ByteString.fromHex("1801");
         byte[] payload = SignalBatch.newBuilder()
-                .setVersion(2)
-                .addHold(hold.getAttempt())
+                .addSignals(abort)
                 .build()
                 .toByteString()
-                .concat(SignalBatch.newBuilder().addSignals(abort).build().toByteString())
-                .concat(receivedCount)
+                .concat(unknownField)
                 .toByteArray();
-        assertThat(toMessages(codec.decodeSignals(payload))).containsExactly(hold, abort);
+        assertThat(toMessages(codec.decodeSignals(payload))).containsExactly(abort);
         for (Signal.Type type : SETUP_TYPES) {
             Signal signal = createSignal(type, 1).build();
             assertThat(SignalBatch.parseFrom(encode(codec, List.of(flatten(signal, 0))))
