@@ -8,6 +8,7 @@ import io.bwbroker.lab.audit.Audit;
 import io.bwbroker.lab.audit.AuditReport;
 import io.bwbroker.lab.load.Benchmark;
 import io.bwbroker.lab.load.BurstReport;
+import io.bwbroker.lab.load.CallMix;
 import io.bwbroker.lab.load.FeedGenerator;
 import io.bwbroker.lab.load.LoadReport;
 import io.bwbroker.lab.load.WarmUp;
@@ -53,7 +54,7 @@ public final class BenchCommand implements Callable<Integer> {
             split = ",",
             paramLabel = "R",
             defaultValue = "3000",
-            description = "Setups per second. Several rates run one burst each. Default: ${DEFAULT-VALUE}.")
+            description = "Calls per second. Several rates run one burst each. Default: ${DEFAULT-VALUE}.")
     private double[] ratesPerS = {};
 
     @Option(
@@ -61,6 +62,13 @@ public final class BenchCommand implements Callable<Integer> {
             paramLabel = "S",
             description = "Seconds per burst; 0 only preloads. Default: ${DEFAULT-VALUE}.")
     private int durationS = 20;
+
+    @Option(
+            names = "--mix",
+            paramLabel = "NAME",
+            description = "The calls of the preload and the bursts: setups (default); whistle, where every second call"
+                    + " extends or releases a protected feed; or all. The feeds to change are booked first.")
+    private CallMix mix = CallMix.SETUPS;
 
     @Option(names = "--preload", paramLabel = "N", description = "Book N feeds before the first burst.")
     private long preloadCount;
@@ -151,6 +159,9 @@ public final class BenchCommand implements Callable<Integer> {
         requireRange("--idle", idleS, 0, 86_400);
         requireRange("--start-offset", startOffsetS, 0, MAX_START_OFFSET_S);
         requireRange("--scale", bandwidthScale, 0.0001, 1_000);
+        if (mix != CallMix.SETUPS && (audit || historyFile != null)) {
+            throw new CommandException("--audit and --history need --mix setups; run `bwbroker audit` afterwards");
+        }
     }
 
     static void requireRange(String option, double value, double minimum, double maximum) {
@@ -177,14 +188,14 @@ public final class BenchCommand implements Callable<Integer> {
             }
             if (preloadCount > 0) {
                 var feeds = new FeedGenerator.Options(seed, uniform, bandwidthScale, null, weekendCount);
-                preload = benchmark.runPreload(feeds, preloadCount, preloadConcurrency);
+                preload = benchmark.runPreload(mix, feeds, preloadCount, preloadConcurrency);
             }
             int firstWindow = ThreadLocalRandom.current().nextInt(WINDOW_COUNT);
             for (int index = 0; durationS > 0 && index < ratesPerS.length; index++) {
                 Thread.sleep(Duration.ofSeconds(idleS));
                 Instant start = chooseStart((firstWindow + index) % WINDOW_COUNT);
                 var feeds = new FeedGenerator.Options(seed + index + 1, uniform, bandwidthScale, start, 0);
-                bursts.add(benchmark.runBurst(feeds, ratesPerS[index], Duration.ofSeconds(durationS)));
+                bursts.add(benchmark.runBurst(mix, feeds, ratesPerS[index], Duration.ofSeconds(durationS)));
             }
         }
         return new Report(

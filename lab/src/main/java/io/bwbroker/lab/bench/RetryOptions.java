@@ -40,7 +40,14 @@ final class RetryOptions {
             description = "Send this share of the requests to every node of the origin at once.")
     private double duplicatePercent;
 
+    @Option(
+            names = "--deadline-ms",
+            paramLabel = "MS",
+            description = "Count a call without a final answer as failed after this long. Default: ${DEFAULT-VALUE}.")
+    private int deadlineMs = RetryPolicy.DEFAULT.deadlineMs();
+
     RetryPolicy createPolicy() {
+        requireRange("--deadline-ms", deadlineMs, 1, 86_400_000);
         requireRange("--max-retry-delay-ms", maxRetryDelayMs, 0, MAX_TIME_MS);
         requireRange("--silence-timeout-ms", silenceTimeoutMs, 100, MAX_TIME_MS);
         requireRange("--client-timeout-ms", clientTimeoutsMs[0], 0, MAX_TIME_MS);
@@ -55,6 +62,6 @@ final class RetryOptions {
                 clientTimeoutsMs[1],
                 duplicatePercent,
                 0,
-                RetryPolicy.DEFAULT.deadlineMs());
+                deadlineMs);
     }
 }

@@ -19,11 +19,15 @@ public record Answer(LoadCall call, int status, byte[] body, long sentNanos, lon
     public static final int ABANDONED = -1;
 
     public boolean isConfirmed() {
-        return call.kind() == LoadCall.Kind.RESERVE && status == 201;
+        return call.kind().isBooking() && status == 201;
     }
 
     public boolean isRefused() {
-        return call.kind() == LoadCall.Kind.RESERVE && status == 409;
+        return call.kind().isBooking() && status == 409;
+    }
+
+    boolean isRefusedQuote() {
+        return call.kind() == LoadCall.Kind.QUOTE && parseBody().hasNonNull("refusal");
     }
 
     public String getRefusalReason() {

@@ -52,32 +52,42 @@ public final class Benchmark implements AutoCloseable {
     /** Books {@code feedCount} feeds in a closed loop with {@code concurrency} open requests. */
     public LoadReport runPreload(FeedGenerator.Options feeds, long feedCount, int concurrency)
             throws InterruptedException {
-        client.awaitConnections();
-        client.readTermSum();
-        return createRun(feeds, "preload").runClosedLoop(feedCount, concurrency);
+        return runPreload(CallMix.SETUPS, feeds, feedCount, concurrency);
+    }
+
+    public LoadReport runPreload(CallMix mix, FeedGenerator.Options feeds, long callCount, int concurrency)
+            throws InterruptedException {
+        return prepareRun(mix, feeds, callCount, "preload").runClosedLoop(callCount, concurrency);
     }
 
     public BurstReport runBurst(FeedGenerator.Options feeds, double ratePerS, Duration duration)
             throws InterruptedException {
+        return runBurst(CallMix.SETUPS, feeds, ratePerS, duration);
+    }
 
-        LoadRun run = createRun(feeds, "burst");
-        client.awaitConnections();
+    public BurstReport runBurst(CallMix mix, FeedGenerator.Options feeds, double ratePerS, Duration duration)
+            throws InterruptedException {
+        // The number of calls has a Poisson distribution.
+        double meanCallCount = ratePerS * duration.toMillis() / 1e3;
+        LoadRun run = prepareRun(mix, feeds, (long) (meanCallCount + 8 * Math.sqrt(meanCallCount) + 16), "burst");
         // Collecting now keeps the garbage of earlier phases out of the measured pauses.
         System.gc();
         long initialTermSum = client.readTermSum();
         ResourceUsage.Meter meter = new ResourceUsage.Meter(manifest);
         LoadReport load = run.runOpenLoop(ratePerS, duration, feeds.seed());
-        ResourceUsage resources = meter.finishMeasurement(load.confirmedCount() + load.refusedCount());
+        ResourceUsage resources =
+                meter.finishMeasurement(load.confirmedCount() + load.refusedCount() + load.otherCount());
         return new BurstReport(
                 ratePerS, duration.toMillis() / 1e3, load, resources, client.readTermSum() - initialTermSum);
     }
 
-    private LoadRun createRun(FeedGenerator.Options feeds, String phase) {
-        return new LoadRun(
-                client,
-                new FeedGenerator(manifest, feeds),
-                answer -> {},
-                line -> progressListener.accept(phase + " " + line));
+    private LoadRun prepareRun(CallMix mix, FeedGenerator.Options feeds, long maxCallCount, String phase)
+            throws InterruptedException {
+        MixGenerator calls = new MixGenerator(mix, new FeedGenerator(manifest, feeds));
+        client.awaitConnections();
+        client.readTermSum();
+        calls.prepareFeeds(client, maxCallCount, line -> progressListener.accept("prepare " + line));
+        return new LoadRun(client, calls, answer -> {}, line -> progressListener.accept(phase + " " + line));
     }
 
     @Override

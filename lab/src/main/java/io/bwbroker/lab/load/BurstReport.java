@@ -14,7 +14,7 @@ public record BurstReport(
         double ratePerS, double durationS, LoadReport load, ResourceUsage resources, long electionCount) {
 
     public void printDetails(PrintWriter output) {
-        printLine(output, "Burst of %.0f setups/s for %.0f s", ratePerS, durationS);
+        printLine(output, "Burst of %.0f calls/s for %.0f s", ratePerS, durationS);
         printLine(output, "  second confirmed  refused     shed   errors   p50 ms   p90 ms   p99 ms p99.9 ms   max ms");
         for (LoadReport.Second second : load.seconds()) {
             Percentiles latency = second.latency();
@@ -33,6 +33,15 @@ public record BurstReport(
                     latency.maxMs());
         }
         printLine(output, "  latency    %s", formatPercentiles(load.latency()));
+        if (load.kinds().size() > 1) {
+            load.kinds()
+                    .forEach((kind, report) -> printLine(
+                            output,
+                            "    %-12s %d calls, %s",
+                            kind,
+                            report.callCount(),
+                            formatPercentiles(report.latency())));
+        }
         printLine(output, "  sent       %d", load.sentCount());
         printLine(
                 output,
@@ -90,7 +99,7 @@ public record BurstReport(
     }
 
     private double computeConfirmedPercent() {
-        return 100.0 * load.confirmedCount() / Math.max(load.sentCount(), 1);
+        return 100.0 * load.confirmedCount() / Math.max(load.sentCount() - load.otherCount(), 1);
     }
 
     private static String formatPercentiles(Percentiles values) {

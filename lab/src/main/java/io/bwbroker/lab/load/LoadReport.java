@@ -11,10 +11,11 @@ import org.HdrHistogram.AbstractHistogram;
  * @param shedCount calls whose final answer was 429
  * @param otherCount calls other than reservations that were answered, and calls abandoned on purpose
  * @param errors calls that timed out or got an unexpected status, by cause
- * @param goodputPerS confirmations per second of {@code elapsedS}
+ * @param goodputPerS confirmations and other successful calls per second of {@code elapsedS}
  * @param latency of reservation calls, timed-out ones included, shed and abandoned ones excluded
  * @param generatorLag from the scheduled to the actual send time
  * @param seconds the reservation calls by the second of their scheduled send time
+ * @param kinds all calls by their kind
  */
 public record LoadReport(
         double elapsedS,
@@ -30,7 +31,11 @@ public record LoadReport(
         Percentiles latency,
         Percentiles shedLatency,
         Percentiles generatorLag,
-        List<Second> seconds) {
+        List<Second> seconds,
+        Map<LoadCall.Kind, KindReport> kinds) {
+
+    /** {@code refusedCount} includes the quotes that show a refusal. */
+    public record KindReport(long callCount, long refusedCount, Percentiles latency) {}
 
     public record Percentiles(double p50Ms, double p90Ms, double p99Ms, double p999Ms, double maxMs) {
         static Percentiles summarizeHistogram(AbstractHistogram micros) {

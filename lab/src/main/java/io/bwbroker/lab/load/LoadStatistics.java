@@ -1,7 +1,9 @@
 package io.bwbroker.lab.load;
 
+import com.google.common.collect.Maps;
 import io.bwbroker.lab.load.LoadReport.Percentiles;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -19,9 +21,11 @@ final class LoadStatistics {
     private final List<SecondCounts> seconds = new ArrayList<>();
     private final Map<String, Long> refusals = new TreeMap<>();
     private final Map<String, Long> errors = new TreeMap<>();
+    private final Map<LoadCall.Kind, KindCounts> kinds = new EnumMap<>(LoadCall.Kind.class);
     private long sentCount;
     private long finishedCount;
     private long otherCount;
+    private long abandonedCount;
     private long lastAnswerNanos;
 
     private static final class SecondCounts {
@@ -30,6 +34,16 @@ final class LoadStatistics {
         long refused;
         long shed;
         long failed;
+    }
+
+    private static final class KindCounts {
+        final Histogram latencyMicros = new Histogram(2);
+        long refused;
+
+        LoadReport.KindReport createReport() {
+            return new LoadReport.KindReport(
+                    latencyMicros.getTotalCount(), refused, Percentiles.summarizeHistogram(latencyMicros));
+        }
     }
 
     LoadStatistics(long startNanos) {
@@ -49,7 +63,10 @@ final class LoadStatistics {
         SecondCounts second = getSecond((int) ((scheduledNanos - startNanos) / 1_000_000_000));
         long micros = Math.max(answer.receivedNanos() - scheduledNanos, 0) / 1_000;
         int status = answer.status();
-        boolean isTimed = answer.call().kind() == LoadCall.Kind.RESERVE;
+        boolean isTimed = answer.call().kind().isBooking();
+        KindCounts kind = kinds.computeIfAbsent(answer.call().kind(), _ -> new KindCounts());
+        kind.latencyMicros.recordValue(micros);
+        kind.refused += answer.isRefused() || answer.isRefusedQuote() ? 1 : 0;
         if (answer.isConfirmed()) {
             second.confirmed++;
         } else if (answer.isRefused()) {
@@ -61,6 +78,7 @@ final class LoadStatistics {
             isTimed = false;
         } else if (status == 200 || status == Answer.ABANDONED) {
             otherCount++;
+            abandonedCount += status == Answer.ABANDONED ? 1 : 0;
             isTimed = false;
         } else {
             second.failed++;
@@ -105,6 +123,7 @@ final class LoadStatistics {
     synchronized LoadReport createReport(LoadClient.RetryCounts retries) {
         double elapsedS = (lastAnswerNanos - startNanos) / 1e9;
         long confirmedCount = sumSeconds(second -> second.confirmed);
+        long successCount = confirmedCount + otherCount - abandonedCount;
         return new LoadReport(
                 elapsedS,
                 sentCount,
@@ -115,13 +134,14 @@ final class LoadStatistics {
                 new TreeMap<>(refusals),
                 new TreeMap<>(errors),
                 retries,
-                confirmedCount == 0 ? 0 : confirmedCount / elapsedS,
+                successCount == 0 ? 0 : successCount / elapsedS,
                 Percentiles.summarizeHistogram(latencyMicros),
                 Percentiles.summarizeHistogram(shedLatencyMicros),
                 Percentiles.summarizeHistogram(lagMicros),
                 IntStream.range(0, seconds.size())
                         .mapToObj(index -> summarizeSecond(index, seconds.get(index)))
-                        .toList());
+                        .toList(),
+                new TreeMap<>(Maps.transformValues(kinds, KindCounts::createReport)));
     }
 
     private static LoadReport.Second summarizeSecond(int index, SecondCounts counts) {

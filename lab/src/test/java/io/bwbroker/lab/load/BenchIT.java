@@ -80,6 +80,17 @@ class BenchIT {
     }
 
     @Test
+    void answersEveryCallOfMix() throws Exception {
+        CommandResult result = runCommand("bench --mix all --preload 40 --duration 0 --scale 0.001 --json");
+
+        assertThat(result.exitCode()).as(result.stderr()).isZero();
+        JsonNode preload = Json.MAPPER.readTree(result.stdout()).get("preload");
+        assertThat(preload.get("confirmed_count").asInt()).isEqualTo(32);
+        assertThat(preload.get("other_count").asInt()).isEqualTo(8);
+        assertThat(preload.at("/kinds/REVISE/call_count").asInt()).isEqualTo(8);
+    }
+
+    @Test
     void rejectsRateOutOfRange() throws Exception {
         CommandResult result = runCommand("bench --rate 0");
 

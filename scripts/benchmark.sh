@@ -1,0 +1,44 @@
+# shellcheck shell=bash
+# Sourced by the benchmarks of load. It changes to a temporary directory, whose federation it stops and deletes on exit.
+# They need jq. BASE_PORT selects the federation's ports, and LAUNCHER the bwbroker that runs the nodes.
+
+generator=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/../bwbroker
+launcher=$(readlink -f "${LAUNCHER:-$generator}")
+cd "$(mktemp -d)" || exit
+trap '"$launcher" cluster down --dir federation >/dev/null; rm -rf "$PWD"' EXIT
+
+# Argument: small, medium or jelvane. Writes that preset to topology.json, with the further customer `second`.
+write_topology() {
+  local -A domain_counts=([small]=6 [medium]=12 [jelvane]=60)
+  "$launcher" topology generate --domains "${domain_counts[$1]:?is not small, medium or jelvane}" |
+    jq '.customers += [{id: "second"}]' >topology.json
+}
+
+# Runs the nodes on the processors in NODE_CPUS, a list as for taskset, if that is set.
+run_on_node_cpus() {
+  if [[ -n ${NODE_CPUS:-} ]]; then taskset -c "$NODE_CPUS" "$@"; else "$@"; fi
+}
+
+start_federation() {
+  run_on_node_cpus "$launcher" cluster up --dir federation --topology topology.json --base-port "${BASE_PORT:-10000}" >/dev/null
+}
+
+# Arguments: the customer, and options of `bwbroker bench`. Prints its JSON report, which counts the failed calls behind
+# exit code 1. The feeds are so small that they fill no link, so every refusal is false.
+run_bench() {
+  "$generator" bench --dir federation --json --scale 0.001 --customer "$@" 2>"$1.progress" || (($? == 1)) || {
+    tail -n 3 "$1.progress" >&2
+    return 2
+  }
+}
+
+# Arguments: a label, and a file with a report. Prints its first burst, and fails on a refusal, an election or a call without an answer.
+check_burst() {
+  jq -r --arg name "$1" '.bursts[0] | . as $burst | .load
+    | "\($name) rate=\($burst.rate_per_s | round) goodput=\(.goodput_per_s | round) refusals=\(.refusals) errors=\(.errors)"
+      + " elections=\($burst.election_count) http_202=\(.retries.pending) http_429=\(.retries.overloaded)"
+      + " http_503=\(.retries.unavailable) cores=\($burst.resources.node_cores * 10 | round / 10)",
+      (.kinds | to_entries[] | "  \(.key | ascii_downcase) count=\(.value.call_count) refused=\(.value.refused_count)"
+        + (.value.latency | " p50_ms=\(.p50_ms | round) p99_ms=\(.p99_ms | round) max_ms=\(.max_ms | round)"))' "$2"
+  jq -e '.bursts[0] | .election_count == 0 and .load.errors == {} and all(.load.kinds[]; .refused_count == 0)' "$2" >/dev/null
+}
