@@ -2,6 +2,7 @@ package io.bwbroker.core.disruption;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.Outbox;
@@ -81,6 +82,7 @@ final class PresumedReleases {
 
     private boolean isDue(LocalAttempt local) {
         return participant.isConnected(local.getDownstreamDomain())
-                && Objects.requireNonNull(reader.log().findAttemptRecord(local)).getReleasePresumed();
+                && ReleaseStatuses.isPresumed(
+                        Objects.requireNonNull(reader.log().findAttemptRecord(local)));
     }
 }

@@ -12,6 +12,7 @@ import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.Page;
+import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.signalling.Participant;
@@ -87,7 +88,9 @@ public final class TerminationHandler {
                         .markAwaited();
             }
             AttemptRecord attemptRecord = log.findAttemptRecord(local);
-            if (attemptRecord != null && attemptRecord.getCreditPending() && attemptRecord.getAwaitsUpstreamRelease()) {
+            if (attemptRecord != null
+                    && ReleaseStatuses.awaitsCredit(attemptRecord)
+                    && attemptRecord.getAwaitsUpstreamRelease()) {
                 participant.continueRelease(local);
             }
             if (replacementId.isEmpty()) {
@@ -140,7 +143,7 @@ public final class TerminationHandler {
             AttemptRecord attemptRecord = log.findAttemptRecord(local);
             return attemptRecord != null
                     && (attemptRecord.hasHold()
-                            ? attemptRecord.hasReleasedAtS() && !attemptRecord.getCreditPending()
+                            ? ReleaseStatuses.isCredited(attemptRecord)
                             : local.isLast()
                                     || Disruptions.isWriteOff(
                                             disruption, local.getDomain(), local.getDownstreamDomain()));

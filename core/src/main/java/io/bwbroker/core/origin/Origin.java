@@ -5,6 +5,7 @@ import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.model.codec.AttemptSignal;
 import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.core.origin.attempts.Attempts;
 import io.bwbroker.core.origin.attempts.Operation;
 import io.bwbroker.core.origin.attempts.Sequences;
@@ -247,7 +248,7 @@ public final class Origin implements OriginListener, Releases.Resumption {
     /** No neighbour has a receipt of a release whose answer this domain has presumed. Every related reservation is deposited. */
     private void depositIfPresumed(LocalAttempt local) {
         AttemptRecord credited = Objects.requireNonNull(log.findAttemptRecord(local));
-        if (credited.getReleasePresumed()) {
+        if (ReleaseStatuses.isPresumed(credited)) {
             Reservation releasing =
                     Objects.requireNonNull(feeds.findReservation(local.getCustomer(), local.getRequestId()));
             log.append(LogRecord.newBuilder()

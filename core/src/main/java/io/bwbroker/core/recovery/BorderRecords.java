@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.core.signalling.OfferSigner;
 import io.bwbroker.core.signalling.ReceiptSealer;
 import io.bwbroker.core.signalling.SignalValidator;
@@ -39,7 +40,7 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
         if (hold.getUpstreamDomain().equals(neighbourId)) {
             record.addOffers(
                     signer.signOffer(hold.getAttempt(), hold.getOffer(), attemptRecord.getDownstreamOffersList()));
-            if (attemptRecord.hasReleasedAtS() && !attemptRecord.getCreditPending()) {
+            if (ReleaseStatuses.isCredited(attemptRecord)) {
                 record.addAllReleaseTimesS(Billing.listReleaseTimesS(attemptRecord))
                         .setTakeoverS(Takeovers.getAttestedTimeS(attemptRecord))
                         .addAllExtraCreditsMicros(attemptRecord.getExtraCreditsMicrosList())
@@ -128,13 +129,13 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                 receipt,
                 deposited.getDownstreamOffersList(),
                 deposited.getCommitReceiptsList(),
-                deposited.getCreditPending()
+                ReleaseStatuses.awaitsCredit(deposited)
                         ? List.of(deposited.getReleasedAtS())
                         : Billing.listReleaseTimesS(deposited),
                 deposited.getExtraCreditsMicrosList(),
                 deposited.getReleaseReceiptsList(),
                 ownRelease.toBuilder()
-                        .setCreditDeferred(deposited.getCreditPending())
+                        .setCreditDeferred(ReleaseStatuses.awaitsCredit(deposited))
                         .build(),
                 deposited);
     }

@@ -9,6 +9,7 @@ import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.Projections;
+import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.origin.rebuild.ReservationRebuilder;
 import io.bwbroker.core.signalling.Participant;
@@ -62,7 +63,7 @@ record RecordAdopter(
         if (local.isOrigin()) {
             return record.isReleased() && !released;
         }
-        boolean credited = attemptRecord != null && released && !attemptRecord.getCreditPending();
+        boolean credited = attemptRecord != null && released && !ReleaseStatuses.awaitsCredit(attemptRecord);
         return neighbourId.equals(local.getUpstreamDomain()) && record.isCredited() && !credited;
     }
 
@@ -72,8 +73,7 @@ record RecordAdopter(
                 ? null
                 : log.findAttemptRecord(record.getAttempt());
         return attemptRecord != null
-                && (record.getReleaseReceiptsCount() == 0
-                        || (attemptRecord.hasReleasedAtS() && !attemptRecord.getCreditPending()));
+                && (record.getReleaseReceiptsCount() == 0 || (ReleaseStatuses.isCredited(attemptRecord)));
     }
 
     /** Returns whether {@code record} shows a release that 92ab653 has made without a receipt, and that this domain lacks. */
@@ -121,7 +121,7 @@ record RecordAdopter(
         if (local.isOrigin() && record.depositedRelease() == null) {
             AttemptRecord deposited =
                     Deposits.getRow(log::find, local.getAttemptRecordKey()).getAttemptRecord();
-            if (deposited.getReleasePresumed()) {
+            if (ReleaseStatuses.isPresumed(deposited)) {
                 return adoptRecord(
                         records.convertDepositedRelease(deposited, record.receipt()), unscannedNeighbours, standsAlone);
             }
@@ -272,7 +272,7 @@ record RecordAdopter(
     private static boolean isReleaseMissing(AttemptRecord attemptRecord, VerifiedRecord record) {
         return attemptRecord.hasHold()
                 && (attemptRecord.hasReleasedAtS()
-                        ? attemptRecord.getCreditPending() && record.isCredited()
+                        ? ReleaseStatuses.awaitsCredit(attemptRecord) && record.isCredited()
                         : record.isReleased());
     }
 
@@ -355,9 +355,9 @@ record RecordAdopter(
                     .build();
         }
         List<Long> timesS = record.releaseTimesS();
-        AttemptRecord released = attemptRecord.toBuilder()
-                .setReleasedAtS(timesS.getFirst())
-                .setCreditPending(!record.isCredited())
+        AttemptRecord released = (attemptRecord.hasReleasedAtS()
+                        ? attemptRecord.toBuilder().setReleasedAtS(timesS.getFirst())
+                        : ReleaseStatuses.beginRelease(attemptRecord, timesS.getFirst(), /* deferred= */ false))
                 .setClaimedTakeoverS(record.ownRelease().getClaimedTakeoverS())
                 .setRefundsTotal(record.ownRelease().getRefundsTotal())
                 .setAcceptsWithdrawals(record.ownRelease().getAcceptsWithdrawals())
@@ -380,20 +380,20 @@ record RecordAdopter(
                     .build();
         }
         LocalAttempt local = record.local();
-        if (record.isCredited()
-                && (record.ownRelease().getReleasePresumed()
-                        || released.getDisruptionsList().stream()
-                                .anyMatch(disruption -> Disruptions.isWriteOff(
-                                        disruption, local.getDomain(), local.getDownstreamDomain())))) {
-            // The neighbour gets the RELEASE when it is connected. A repetition changes nothing.
-            released = released.toBuilder().setReleasePresumed(true).build();
+        if (!record.isCredited()) {
+            return released;
         }
-        return released;
+        // The neighbour gets the RELEASE of a presumed credit when it is connected. A repetition changes nothing.
+        boolean presumed = record.ownRelease().getReleasePresumed()
+                || released.getDisruptionsList().stream()
+                        .anyMatch(disruption ->
+                                Disruptions.isWriteOff(disruption, local.getDomain(), local.getDownstreamDomain()));
+        return (presumed ? ReleaseStatuses.presumeCredit(released) : ReleaseStatuses.settleCredit(released)).build();
     }
 
     private ReleaseRecord createRelease(AttemptRecord released) {
         ReleaseRecord.Builder release = ReleaseRecord.newBuilder().setAttemptRecord(released);
-        if (!released.getCreditPending()) {
+        if (!ReleaseStatuses.awaitsCredit(released)) {
             release.setCredit(Billing.createCredit(
                     state.getHeader().getCreditCount() + 1, released, environment.getDomainTimeMs()));
         }

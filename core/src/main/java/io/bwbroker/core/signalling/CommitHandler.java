@@ -28,7 +28,7 @@ record CommitHandler(
         SignalSender sender,
         OfferSigner signer,
         CommitReceipts commitReceipts,
-        ReleaseHandler releases,
+        ReplacedAllocations replaced,
         WrittenOffCommits writtenOff) {
     /** {@code offers} starts with this domain's own. The price is that of the hold, whatever {@code offers} says of it. */
     void onCommit(LocalAttempt local, OfferList offers, ReceiptList receipts) {
@@ -74,7 +74,7 @@ record CommitHandler(
             boolean derivable,
             boolean partsDropped) {
         if (participation.hold.getExtension().hasContext()) {
-            releases.releaseIfUntracked(participation.hold.toHold());
+            replaced.releaseIfUntracked(participation.hold.toHold());
         }
         participation.receipts = receipts;
         participation.newlyCommitted = true;

@@ -40,7 +40,7 @@ final class HoldHandler {
     private final OfferSigner signer;
     private final RefusalRecorder refusals;
     private final CommitReceipts receipts;
-    private final ReleaseHandler releases;
+    private final ReplacedAllocations replaced;
     private final ContentionQueue queue = new ContentionQueue();
     private Consumer<Hold> overlapListener = _ -> {};
     private boolean queueCheckPending;
@@ -55,8 +55,8 @@ final class HoldHandler {
             OfferSigner signer,
             RefusalRecorder refusals,
             CommitReceipts receipts,
-            ReleaseHandler releases) {
-        this.releases = releases;
+            ReplacedAllocations replaced) {
+        this.replaced = replaced;
         this.participations = participations;
         this.log = log;
         this.decisions = decisions;
@@ -229,7 +229,7 @@ final class HoldHandler {
         boolean changed = false;
         for (Overlap overlap : verdict.overlaps()) {
             List<Overlap> earlier = overlaps.listByHold(overlap.getAllocationSeq());
-            releases.freeReplacedAllocations(overlap.getAttempt());
+            replaced.freeReplacedAllocations(overlap.getAttempt());
             changed |= !earlier.equals(overlaps.listByHold(overlap.getAllocationSeq()));
         }
         return changed;

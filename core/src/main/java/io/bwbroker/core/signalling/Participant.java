@@ -10,6 +10,7 @@ import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.codec.ReceiptList;
 import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DecisionFactory;
@@ -84,9 +85,18 @@ public final class Participant implements NeighbourListener {
         Admitter admitter = new Admitter(state, log, clockGuard, environment, options, signer, participations);
         sender = new SignalSender(log, scheduler, environment, origin);
         RefusalRecorder refusals = new RefusalRecorder(log, decisions, sender, environment);
-        releases = new ReleaseHandler(state, log, reader, clockGuard, environment, sender, sealer);
+        releases = ReleaseHandler.create(state, reader, clockGuard, environment, sender, sealer);
         holds = new HoldHandler(
-                participations, log, decisions, scheduler, admitter, sender, signer, refusals, receipts, releases);
+                participations,
+                log,
+                decisions,
+                scheduler,
+                admitter,
+                sender,
+                signer,
+                refusals,
+                receipts,
+                releases.replaced());
         votes = new VoteCollector(participations, log, holds, refusals);
 
         commits = new CommitHandler(
@@ -97,7 +107,7 @@ public final class Participant implements NeighbourListener {
                 sender,
                 signer,
                 receipts,
-                releases,
+                releases.replaced(),
                 new WrittenOffCommits(state, log, sender));
         probes = new ProbeHandler(log, decisions, admitter, sender, refusals);
         stalls = new StallMonitor(participations, sender, scheduler, environment);
@@ -187,7 +197,7 @@ public final class Participant implements NeighbourListener {
     public boolean isSettledWithoutUpstream(LocalAttempt local) {
         AttemptRecord attemptRecord =
                 sender.isWrittenOff(local.getUpstreamDomain()) ? reader.log().findAttemptRecord(local) : null;
-        return attemptRecord != null && attemptRecord.hasReleasedAtS() && !attemptRecord.getCreditPending();
+        return attemptRecord != null && ReleaseStatuses.isCredited(attemptRecord);
     }
 
     public boolean isConnected(String neighbourId) {
@@ -235,7 +245,7 @@ public final class Participant implements NeighbourListener {
 
     /** Frees the allocations that {@code hold} replaces or shares load with, for a commit that is recovered. */
     public void freeReplacedAllocations(Hold hold) {
-        releases.freeReplacedAllocations(hold);
+        releases.replaced().freeReplacedAllocations(hold);
     }
 
     /** Returns the unresolved hold of the attempt, if there is one. */
@@ -402,10 +412,10 @@ public final class Participant implements NeighbourListener {
                 }
             }
             case SUPERSEDE -> {
-                releases.onSupersede(local);
+                releases.replaced().onSupersede(local);
                 holds.scheduleQueueCheck();
             }
-            case SUPERSEDED -> releases.onSuperseded(local);
+            case SUPERSEDED -> releases.replaced().onSuperseded(local);
             case PROBE, QUOTE -> {
                 if (participation == null) {
                     probes.onProbe(local, received.type());
@@ -448,7 +458,7 @@ public final class Participant implements NeighbourListener {
             writeOffHold(local, writeOff);
         }
         terminate(local, writeOff);
-        releases.answerIfAborted(local, writeOff);
+        releases.signals().answerIfAborted(local, writeOff);
     }
 
     /** Rule 2: only the origin may presume an abort, and only for an attempt that it can no longer decide. */
@@ -457,7 +467,7 @@ public final class Participant implements NeighbourListener {
         Disruption writeOff =
                 attemptRecord == null ? null : WrittenOffCommits.findWriteOff(attemptRecord.getDisruptionsList());
         if (writeOff != null) {
-            releases.sendAbort(local, writeOff);
+            releases.signals().sendAbort(local, writeOff);
             return;
         }
         if (commits.forwardCommit(local) || holds.abortIfWrittenOff(local)) {

@@ -5,12 +5,14 @@ import static io.bwbroker.core.signalling.SignalSender.createSignal;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.ReleaseStatus;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
 import java.util.Comparator;
@@ -50,7 +52,8 @@ record WrittenOffCommits(DomainState state, LeaderLog log, SignalSender sender) 
             sendNotice(local, ending);
         } else if (standing == null) {
             // The answer to the RELEASE shows whether the downstream domains have committed.
-            return attemptRecord.getCreditPending() && findWriteOff(attemptRecord.getDisruptionsList()) != null;
+            return ReleaseStatuses.awaitsCredit(attemptRecord)
+                    && findWriteOff(attemptRecord.getDisruptionsList()) != null;
         } else if (provesDownstreamCommits(attemptRecord)) {
             log.runWhenAllDurable(() -> sender.sendCommitted(local));
         } else {
@@ -82,9 +85,7 @@ record WrittenOffCommits(DomainState state, LeaderLog log, SignalSender sender) 
 
     /** A domain without a commit answers {@code RELEASE} with the largest credit. */
     private static boolean provesDownstreamCommits(AttemptRecord attemptRecord) {
-        return attemptRecord.hasReleasedAtS()
-                && !attemptRecord.getCreditPending()
-                && !attemptRecord.getReleasePresumed()
+        return ReleaseStatuses.getStatus(attemptRecord) == ReleaseStatus.SETTLED
                 && !attemptRecord.getExtraCreditsMicrosList().contains(Limits.MAX_PRICE_MICROS);
     }
 

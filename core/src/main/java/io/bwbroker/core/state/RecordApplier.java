@@ -6,6 +6,7 @@ import io.bwbroker.core.model.codec.LoggedCommit;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.codec.LoggedRecord;
 import io.bwbroker.core.model.ledger.LedgerChange;
+import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.LoadTable.Transition;
@@ -311,7 +312,7 @@ record RecordApplier(
     private void appendCredit(ReleaseRecord release, Transaction transaction) {
         Hold hold = release.getAttemptRecord().getHold();
         ledger.appendCredit(release, transaction);
-        if (release.getAttemptRecord().getReleasePresumed()) {
+        if (ReleaseStatuses.isPresumed(release.getAttemptRecord())) {
             transaction.insert(
                     Table.PRESUMED_RELEASE.createKey(hold.getDecision().getSeq()), hold);
         }

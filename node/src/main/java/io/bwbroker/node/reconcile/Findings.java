@@ -9,6 +9,7 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.signalling.SignalValidator;
 import io.bwbroker.core.state.ConfigChanges;
@@ -93,7 +94,7 @@ final class Findings {
                 AttemptRecord attemptRecord = history.findAttemptRecord(hold.getAttempt());
                 long releasedAtS = Objects.requireNonNull(attemptRecord).getReleasedAtS();
                 // A deferred credit waits for the origin, and not for this neighbour.
-                if (!attemptRecord.getCreditDeferred()
+                if (!ReleaseStatuses.isDeferred(attemptRecord)
                         && border.isInPeriod(releasedAtS)
                         && nowS - releasedAtS >= Border.MAX_RELEASE_DELAY.toSeconds()) {
                     addFinding(Finding.Type.PENDING_CREDIT, hold, nowS - releasedAtS);

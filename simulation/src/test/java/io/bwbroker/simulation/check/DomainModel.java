@@ -5,6 +5,7 @@ import static com.google.common.base.Verify.verify;
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.core.model.store.AttemptRecordKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Allocation;
@@ -276,16 +277,18 @@ public final class DomainModel {
         }
         return attemptRecord.getReleaseReceiptsCount() >= previousCount
                 && keepsDisruptions(previous.getDisruptionsList(), attemptRecord.getDisruptionsList())
-                && attemptRecord.equals(previous.toBuilder()
-                        .setAwaitsUpstreamRelease(
-                                previous.getAwaitsUpstreamRelease() && attemptRecord.getAwaitsUpstreamRelease())
-                        .setReleasePresumed(previous.getReleasePresumed() && attemptRecord.getReleasePresumed())
-                        .clearDisruptions()
-                        .addAllDisruptions(attemptRecord.getDisruptionsList())
-                        .addAllReleaseReceipts(attemptRecord
-                                .getReleaseReceiptsList()
-                                .subList(previousCount, attemptRecord.getReleaseReceiptsCount()))
-                        .build());
+                && attemptRecord.equals(
+                        (ReleaseStatuses.isPresumed(previous) && !ReleaseStatuses.isPresumed(attemptRecord)
+                                        ? ReleaseStatuses.endPresumption(previous)
+                                        : previous.toBuilder())
+                                .setAwaitsUpstreamRelease(
+                                        previous.getAwaitsUpstreamRelease() && attemptRecord.getAwaitsUpstreamRelease())
+                                .clearDisruptions()
+                                .addAllDisruptions(attemptRecord.getDisruptionsList())
+                                .addAllReleaseReceipts(attemptRecord
+                                        .getReleaseReceiptsList()
+                                        .subList(previousCount, attemptRecord.getReleaseReceiptsCount()))
+                                .build());
     }
 
     /** A credited record only gains disruptions. A termination may turn out to be earlier, or to have ended an unconfirmed attempt. */
@@ -311,7 +314,8 @@ public final class DomainModel {
                                 && !previous.hasReleasedAtS()
                                 && (attemptRecord.hasReleasedAtS()
                                         || (attemptRecord.getAllocationFreed() && !previous.getAllocationFreed())))
-                        || (previous.getCreditPending() && previous.getReleasedAtS() == attemptRecord.getReleasedAtS())
+                        || (ReleaseStatuses.awaitsCredit(previous)
+                                && previous.getReleasedAtS() == attemptRecord.getReleasedAtS())
                         || keepsAmounts(previous, attemptRecord),
                 "%s replaces the tombstone %s with %s",
                 id,

@@ -5,6 +5,7 @@ import static com.google.common.base.Verify.verify;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.DomainView.LinkLoad;
 import io.bwbroker.core.api.StateMachine.Urgency;
+import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Hold;
@@ -178,7 +179,7 @@ public final class FederationModel implements Observer {
                 attemptRecord != null
                         && (attemptRecord.hasHold()
                                 ? attemptRecord.hasReleasedAtS()
-                                        && (signal.getCreditDeferred() || !attemptRecord.getCreditPending())
+                                        && (signal.getCreditDeferred() || !ReleaseStatuses.awaitsCredit(attemptRecord))
                                 : attempt.getDomainsList().stream().anyMatch(writtenOffIds::contains)
                                         // Only a dishonest domain can cause the release of an attempt that a downstream
                                         // domain has refused.

@@ -3,6 +3,7 @@ package io.bwbroker.simulation.check;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Hop;
@@ -97,7 +98,7 @@ record WriteOffLedgerChecker(FederationModel model, String deadId) {
     private boolean isCreditedAlike(ByteString attemptKey, List<String> path, int deadIndex) {
         AttemptRecord before = model.getDomain(path.get(deadIndex - 1)).findAttemptRecord(attemptKey);
         AttemptRecord beyond = model.getDomain(path.get(deadIndex + 1)).findAttemptRecord(attemptKey);
-        return (before != null && before.hasHold() && !before.getReleasePresumed())
+        return (before != null && before.hasHold() && !ReleaseStatuses.isPresumed(before))
                 || (before != null && hasPresumedTheTiers(before, path.subList(deadIndex + 1, path.size())))
                 || (isWrittenOffWhole(before) && isWrittenOffWhole(beyond));
     }

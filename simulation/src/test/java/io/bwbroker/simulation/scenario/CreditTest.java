@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.ImmutableMap;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Disruption;
@@ -584,7 +585,7 @@ class CreditTest {
         scenario.reserve("new", createReplacement("old").setPath(BYPASS_PATH));
 
         base.runForMs(2_000);
-        assertThat(scenario.getHistory("d3").findAttemptRecord(old.getAttempt()).getCreditDeferred())
+        assertThat(ReleaseStatuses.isDeferred(scenario.getHistory("d3").findAttemptRecord(old.getAttempt())))
                 .isTrue();
     }
 
@@ -599,9 +600,7 @@ class CreditTest {
         base.restore("d3", snapshot);
         base.startAndResume("d3");
 
-        assertThat(scenario.getHistory("d3")
-                        .findAttemptRecord(feed.getAttempt())
-                        .getCreditPending())
+        assertThat(ReleaseStatuses.awaitsCredit(scenario.getHistory("d3").findAttemptRecord(feed.getAttempt())))
                 .isTrue();
         deliverAllSignals();
         assertDeliveredTime("feed", 0);

@@ -7,6 +7,7 @@ import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.model.feed.DepositedRows;
 import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.origin.attempts.Offers;
 import io.bwbroker.core.origin.feeds.Feeds;
@@ -117,7 +118,9 @@ public record ReservationRebuilder(
         if (attemptRecord.hasReleasedAtS()) {
             reservation = ReleaseCredits.addCredits(reservation, attemptRecord)
                     .setPhase(
-                            attemptRecord.getCreditPending() ? Reservation.Phase.RELEASING : Reservation.Phase.RELEASED)
+                            ReleaseStatuses.awaitsCredit(attemptRecord)
+                                    ? Reservation.Phase.RELEASING
+                                    : Reservation.Phase.RELEASED)
                     .setReleasedAtS(attemptRecord.getReleasedAtS())
                     .setReplacedBy(
                             release.getReplacedBy().isEmpty() ? reservation.getReplacedBy() : release.getReplacedBy())

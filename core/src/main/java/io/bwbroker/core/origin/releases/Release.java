@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.migration.LegacyMembers;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.core.origin.attempts.Operation;
 import io.bwbroker.core.origin.feeds.ReleaseCredits;
 import io.bwbroker.core.state.LeaderLog;
@@ -95,7 +96,7 @@ public final class Release extends Operation {
         return !finished
                 && !blocked
                 && !((signal.hasStalled() || signal.isOnSilentPath())
-                        && getAttemptRecord().getCreditPending());
+                        && ReleaseStatuses.awaitsCredit(getAttemptRecord()));
     }
 
     /** Returns whether a client may expect it to be released: by a state that a rollback has lost, or by its replacement. */
@@ -105,7 +106,7 @@ public final class Release extends Operation {
 
     @Override
     public void onSignal(Signal answer) {
-        if (answer.getType() == Signal.Type.UNREACHABLE && getAttemptRecord().getCreditPending()) {
+        if (answer.getType() == Signal.Type.UNREACHABLE && ReleaseStatuses.awaitsCredit(getAttemptRecord())) {
             signal.markStalled();
         } else if (answer.getType() == Signal.Type.RELEASED) {
             signal.complete();

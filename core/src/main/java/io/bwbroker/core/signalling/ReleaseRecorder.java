@@ -1,0 +1,155 @@
+package io.bwbroker.core.signalling;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.model.ledger.Billing;
+import io.bwbroker.core.model.ledger.ReleaseStatuses;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.PendingEntry;
+import io.bwbroker.proto.AttemptRecord;
+import io.bwbroker.proto.Deposit;
+import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.LedgerEntry;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.ReleaseRecord;
+import io.bwbroker.proto.Signal;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Appends the records of a release: the freed allocation, the credit, and later changes of the attempt record. */
+record ReleaseRecorder(
+        DomainState state,
+        LeaderLog log,
+        BrokerEnvironment environment,
+        SignalSender sender,
+        ReleaseReceipts receipts) {
+
+    /** Frees the allocation of {@code released}, whose release has just begun. The last domain writes its credit too, unless that is deferred. */
+    AttemptRecord freeAllocation(
+            LocalAttempt local,
+            AttemptRecord.Builder released,
+            List<Disruption> disruptions,
+            List<ByteString> upstreamReceipts,
+            @Nullable Hold replacement,
+            LogRecord.Builder record) {
+        released.addAllReleaseReceipts(sender.limitReceipts(local, upstreamReceipts));
+        AttemptRecord pending = addOwnCredit(local, released, disruptions, replacement);
+        boolean settles = local.isLast() && !ReleaseStatuses.isDeferred(pending);
+        return appendFreed(
+                local, settles ? ReleaseStatuses.settleCredit(pending).build() : pending, replacement, record);
+    }
+
+    /** As {@link #freeAllocation}, ahead of the {@code RELEASE}, for which even the last domain's credit waits. */
+    void freeReplacedAllocation(
+            LocalAttempt local, AttemptRecord.Builder released, List<Disruption> disruptions, Hold replacement) {
+        appendFreed(
+                local, addOwnCredit(local, released, disruptions, replacement), replacement, LogRecord.newBuilder());
+    }
+
+    private static AttemptRecord addOwnCredit(
+            LocalAttempt local,
+            AttemptRecord.Builder released,
+            List<Disruption> disruptions,
+            @Nullable Hold replacement) {
+        if (replacement == null) {
+            return Takeovers.applyClaim(Billing.mergeDisruptions(released.build(), disruptions), local);
+        }
+        released.addExtraCreditsMicros(replacement.getReplacement().getCreditMicros());
+        return Billing.addTakeoverCredit(
+                Billing.mergeDisruptions(released.build(), disruptions), replacement.getAttempt());
+    }
+
+    private AttemptRecord appendFreed(
+            LocalAttempt local, AttemptRecord released, @Nullable Hold replacement, LogRecord.Builder record) {
+        AttemptRecord sealed = receipts.addFreeingReceipt(local, released, replacement, record);
+        appendRelease(local, sealed, record.setRelease(createReleaseRecord(local, sealed)))
+                .markAwaited();
+        return sealed;
+    }
+
+    /** {@code released} has the status of its credit, and {@code answer} the figures of the downstream domains. Returns the stored record. */
+    AttemptRecord appendCredit(LocalAttempt local, AttemptRecord released, Signal answer) {
+        List<Long> downstreamTimesS = answer.getReleaseTimesSList();
+        boolean allEqual = downstreamTimesS.stream().allMatch(timeS -> timeS == released.getReleasedAtS());
+        AttemptRecord credited = Billing.addDownstreamCredits(released, answer.getExtraCreditsMicrosList())
+                .clearReleaseCrossed()
+                .addAllDownstreamReleasedAtS(allEqual ? List.of() : downstreamTimesS)
+                .build();
+        credited = addReceipts(local, credited, answer.getReceiptsList())
+                .addReleaseReceipts(receipts.sealCredit(local, credited))
+                .build();
+        appendRelease(local, credited, LogRecord.newBuilder().setCredit(createReleaseRecord(local, credited)));
+        return credited;
+    }
+
+    /** The credit stays as it was presumed. The neighbour needs {@code receipts} to recover its own. */
+    AttemptRecord clearPresumption(LocalAttempt local, AttemptRecord credited, List<ByteString> receipts) {
+        if (!ReleaseStatuses.isPresumed(credited)) {
+            return credited;
+        }
+        AttemptRecord answered = ReleaseStatuses.endPresumption(
+                        addReceipts(local, credited, receipts).build())
+                .build();
+        log.append(LogRecord.newBuilder().setUpdatedAttemptRecord(answered));
+        return answered;
+    }
+
+    AttemptRecord storeIfChanged(AttemptRecord released, AttemptRecord updated) {
+        if (!updated.equals(released)) {
+            log.append(LogRecord.newBuilder().setLateReceipts(updated)).markAwaited();
+        }
+        return updated;
+    }
+
+    AttemptRecord.Builder addReceipts(LocalAttempt local, AttemptRecord released, List<ByteString> receipts) {
+        List<ByteString> allReceipts = sender.limitReceipts(
+                local,
+                Stream.concat(released.getReleaseReceiptsList().stream(), receipts.stream())
+                        .distinct()
+                        .toList());
+        AttemptRecord.Builder builder = released.toBuilder();
+        allReceipts.stream()
+                .filter(receipt -> !released.getReleaseReceiptsList().contains(receipt))
+                .forEach(builder::addReleaseReceipts);
+        return builder;
+    }
+
+    /** Returns whether no neighbour on the path can receive the receipts of {@code released}. The deposited reservation determines a 410. */
+    private boolean isIsolated(LocalAttempt local, AttemptRecord released) {
+        return local.isOrigin()
+                ? ReleaseStatuses.isPresumed(released) && !released.getRefundsTotal()
+                : sender.findWriteOff(local.getUpstreamDomain(), released.getHold()) != null
+                        && (local.isLast() || !sender.isConnected(local.getDownstreamDomain()));
+    }
+
+    /** Appends {@code record}, which stores {@code released}, and deposits that if it is isolated. */
+    private PendingEntry appendRelease(LocalAttempt local, AttemptRecord released, LogRecord.Builder record) {
+        if (!isIsolated(local, released)) {
+            return log.append(record);
+        }
+        return log.appendAtomically(() -> {
+            log.append(record);
+            log.appendDeposit(Deposit.newBuilder().addIsolatedReleases(released).build());
+        });
+    }
+
+    private ReleaseRecord createReleaseRecord(LocalAttempt local, AttemptRecord attemptRecord) {
+        if (ReleaseStatuses.awaitsCredit(attemptRecord)) {
+            return ReleaseRecord.newBuilder().setAttemptRecord(attemptRecord).build();
+        }
+        sender.forgetCommit(local);
+        LedgerEntry credit = Billing.createCredit(
+                state.getHeader().getCreditCount() + 1, attemptRecord, environment.getDomainTimeMs());
+        log.getOpenEntry()
+                .runWhenDurable(() -> environment.logEvent(
+                        "released", local.getReservationId(), "credit of " + credit.getAmountMicros() + " micros"));
+        return ReleaseRecord.newBuilder()
+                .setAttemptRecord(attemptRecord)
+                .setCredit(credit)
+                .build();
+    }
+}
