@@ -10,6 +10,7 @@ import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Signal;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,15 @@ public final class LocalAttempt extends DecodedAttempt {
 
     public LocalAttempt withContext(AttemptContext newContext) {
         return new LocalAttempt(this, newContext);
+    }
+
+    /** Returns the domains between this one and the origin, the nearest first and the origin last. */
+    public List<String> listUpstreamDomains() {
+        return attempt().getDomainsList().subList(0, index()).reversed();
+    }
+
+    public List<String> listDownstreamDomains() {
+        return attempt().getDomainsList().subList(index() + 1, getDomainCount());
     }
 
     public boolean hasContext() {

@@ -294,6 +294,8 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                     || signal.getType() == Signal.Type.NOTED
                     || signal.getType() == Signal.Type.VERIFY) {
                 leader.notices.onSignal(neighbourId, signal);
+            } else if (signal.hasMarker()) {
+                leader.participant.onMarker(neighbourId, signal.getMarker());
             } else if (signal.getBorderMessage().isEmpty()) {
                 leader.participant.onSignal(neighbourId, signal);
             } else {

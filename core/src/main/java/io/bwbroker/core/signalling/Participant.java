@@ -16,7 +16,7 @@ import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DecisionFactory;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
-import io.bwbroker.core.state.NeighbourBudget;
+import io.bwbroker.core.state.PathMonitor;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.AttemptRecord;
@@ -24,6 +24,7 @@ import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.PathMarker;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import java.util.List;
@@ -36,8 +37,6 @@ import org.jspecify.annotations.Nullable;
  * those that were lost. Timers only cause retransmission, so safety needs no clock.
  */
 public final class Participant implements NeighbourListener {
-    private static final int MAX_PENDING_PREFETCHES = 16_384;
-
     private final String domainId;
     private final int term;
     private final StoreReader reader;
@@ -52,11 +51,11 @@ public final class Participant implements NeighbourListener {
     private final ProbeHandler probes;
     private final VoteCollector votes;
     private final StallMonitor stalls;
-    private final NeighbourBudget prefetchBudget = new NeighbourBudget(NeighbourBudget.MAX_SIGNAL_BYTES);
+    private final SignalPrefetcher prefetcher;
+    private final MarkerRelay markers;
 
     private Consumer<LocalAttempt> abortedListener = _ -> {};
     private Consumer<LocalAttempt> releasedListener = _ -> {};
-    private int pendingPrefetchCount;
 
     /** Takes over the holds in the state. */
     public Participant(
@@ -111,6 +110,10 @@ public final class Participant implements NeighbourListener {
                 new WrittenOffCommits(state, log, sender));
         probes = new ProbeHandler(log, decisions, admitter, sender, refusals);
         stalls = new StallMonitor(participations, sender, scheduler, environment);
+        prefetcher = new SignalPrefetcher(reader);
+        PathMonitor pathMonitor = scheduler.getOutbox().getPathMonitor();
+        markers = new MarkerRelay(domainId, log, environment, sender, featureLevels, prefetcher, pathMonitor);
+        pathMonitor.setTransport(markers);
         for (LoggedHold hold : state.getHolds().getLoggedHolds()) {
             LocalAttempt local =
                     new LocalAttempt(hold.getAttempt(), hold.getExtension().getContext());
@@ -309,22 +312,16 @@ public final class Participant implements NeighbourListener {
                 || reader.isAttemptRecordResident(local)) {
             filterAndDispatch(local, signal, participation);
         } else {
-            prefetchAndDispatch(neighbourId, local, signal);
+            prefetcher.prefetch(
+                    neighbourId,
+                    local,
+                    signal,
+                    () -> filterAndDispatch(local, signal, participations.find(local.getAttemptKey())));
         }
     }
 
-    /** Drops {@code signal} if too many wait for the store. Its sender repeats it. */
-    private void prefetchAndDispatch(String neighbourId, LocalAttempt local, AttemptSignal signal) {
-        long byteCount = signal.getMaxBytes() + NeighbourBudget.estimateBytes(signal.extension());
-        if (pendingPrefetchCount < MAX_PENDING_PREFETCHES && prefetchBudget.hasCapacity(neighbourId, byteCount)) {
-            pendingPrefetchCount++;
-            prefetchBudget.addBytes(neighbourId, byteCount);
-            reader.prefetch(local.getAttemptRecordKey(), () -> {
-                pendingPrefetchCount--;
-                prefetchBudget.addBytes(neighbourId, -byteCount);
-                filterAndDispatch(local, signal, participations.find(local.getAttemptKey()));
-            });
-        }
+    public void onMarker(String neighbourId, PathMarker marker) {
+        markers.onMarker(neighbourId, marker);
     }
 
     /** Repeats at once what the previous session may have lost. */

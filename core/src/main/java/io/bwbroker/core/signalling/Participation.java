@@ -44,7 +44,11 @@ final class Participation {
     /** When the participation began, or last forwarded {@code COMMIT}. */
     long lastActivityMs;
 
+    /** Until then the age of the hold is explained by a slow path. */
+    long delayedUntilMs;
+
     boolean inquiring;
+    boolean stallReported;
 
     /** Set by {@link ParticipationTable}, for the actions that wait for an entry. */
     boolean removed;

@@ -66,14 +66,21 @@ final class ParticipationTable {
                 .toList();
     }
 
-    /** Returns the holds that have been unresolved for a whole deadline. It visits no younger participation. */
+    /** Returns the holds that have been unresolved for a whole deadline, although their paths are not slow. It visits no younger participation. */
     Stream<Participation> streamStalled() {
-        return participationsByKey.values().stream().takeWhile(this::isOld).filter(Participation::isHolding);
+        return participationsByKey.values().stream().takeWhile(this::isOld).filter(this::hasStalled);
     }
 
     /** Returns the other holds. */
     Stream<Participation> streamRecent() {
-        return participationsByKey.values().stream().dropWhile(this::isOld).filter(Participation::isHolding);
+        return participationsByKey.values().stream()
+                .filter(participation -> participation.isHolding() && !hasStalled(participation));
+    }
+
+    private boolean hasStalled(Participation participation) {
+        return participation.isHolding()
+                && isOld(participation)
+                && scheduler.getMonotonicMs() >= participation.delayedUntilMs;
     }
 
     private boolean isOld(Participation participation) {

@@ -7,6 +7,7 @@ import io.bwbroker.core.state.NeighbourBudget;
 import io.bwbroker.core.state.Outbox;
 import io.bwbroker.proto.Signal;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -27,11 +28,18 @@ final class RelayedSignals {
             environment.sendSignal(getNeighbourId(), signal);
         }
 
+        /** The origin's markers cover the rest of the path. */
         @Override
-        protected void repeatAfterTimeout() {
-            if (hasStalled()) {
-                markAnswered(local);
-            }
+        protected List<String> listSignalPath() {
+            return List.of();
+        }
+
+        @Override
+        protected void repeatAfterTimeout() {}
+
+        @Override
+        protected void onStalled() {
+            markAnswered(local);
         }
     }
 

@@ -1,8 +1,10 @@
 package io.bwbroker.core.signalling;
 
+import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.state.Outbox;
+import io.bwbroker.core.state.PathMonitor;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.Signal;
 
@@ -13,11 +15,13 @@ final class StallMonitor {
 
     private final class Inquiry extends Outbox.AttemptEntry {
         private final Participation participation;
-        private boolean reported;
+        /** Whether the vote preceded the marker that this entry awaits. */
+        private boolean voted;
 
         Inquiry(Participation participation) {
             super(participation.local);
             this.participation = participation;
+            this.voted = !participation.revocable;
         }
 
         @Override
@@ -26,20 +30,24 @@ final class StallMonitor {
         }
 
         @Override
+        protected boolean isObsolete() {
+            return participation.removed || !participation.isHolding();
+        }
+
+        /** The decision on a vote that has followed the marker may still be in a queue. */
+        @Override
+        protected void repeatAfterTimeout() {
+            if (voted || participation.revocable) {
+                send();
+            }
+            voted = !participation.revocable;
+        }
+
+        @Override
         protected void send() {
-            if (participation.removed || !participation.isHolding()) {
-                cancel();
-                return;
+            if (!isObsolete()) {
+                sender.sendUpstream(participation.local, Signal.Type.INQUIRE);
             }
-            long ageMs = environment.getMonotonicMs() - participation.startMs;
-            if (ageMs >= STALL_REPORT_DELAY_MS && !reported) {
-                reported = true;
-                environment.logEvent(
-                        "hold_stalled",
-                        local.getReservationId(),
-                        "no decision from " + local.getUpstreamDomain() + " for " + ageMs + " ms");
-            }
-            sender.sendUpstream(participation.local, Signal.Type.INQUIRE);
         }
     }
 
@@ -66,6 +74,7 @@ final class StallMonitor {
         check.ensureScheduled();
     }
 
+    /** Inquires at once, because a session has ended. */
     void startInquiry(Participation participation) {
         if (!participation.inquiring) {
             participation.inquiring = true;
@@ -82,10 +91,38 @@ final class StallMonitor {
                 if (idleMs >= 2 * Limits.DEADLINE_MS) {
                     participations.remove(participation.local);
                 }
-            } else if (!participation.local.isOrigin() && idleMs > Outbox.MIN_INTERVAL_MS) {
-                startInquiry(participation);
+            } else {
+                checkHold(participation, nowMs);
             }
         }
         return !participations.isEmpty();
+    }
+
+    private void checkHold(Participation participation, long nowMs) {
+        LocalAttempt local = participation.local;
+        long ageMs = nowMs - participation.startMs;
+        // Only so early that the measurement is complete when the hold would count as stalled.
+        if (ageMs >= Limits.DEADLINE_MS / 2 && isOnSlowPath(local)) {
+            participation.delayedUntilMs = nowMs + PathMonitor.SLOW_ROUND_TRIP_MS;
+        }
+        if (local.isOrigin()) {
+            return;
+        }
+        if (!participation.inquiring) {
+            participation.inquiring = true;
+            outbox.addUnsent(new Inquiry(participation));
+        }
+        if (ageMs >= STALL_REPORT_DELAY_MS && !participation.stallReported) {
+            participation.stallReported = true;
+            environment.logEvent(
+                    "hold_stalled",
+                    local.getReservationId(),
+                    "no decision from " + local.getUpstreamDomain() + " for " + ageMs + " ms");
+        }
+    }
+
+    private boolean isOnSlowPath(LocalAttempt local) {
+        PathMonitor monitor = outbox.getPathMonitor();
+        return monitor.isSlow(local.listUpstreamDomains()) || monitor.isSlow(local.listDownstreamDomains());
     }
 }

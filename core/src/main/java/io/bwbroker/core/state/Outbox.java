@@ -8,13 +8,14 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The signals that this domain owes its neighbours. Each is repeated until it is answered: at once in a new session, and otherwise
- * with one backoff. Toward a silent path only a few are kept, and a {@link Sweep} derives the rest from the replicated state again
- * when the path answers. See journal/decisions/transaction-and-outbox.md.
+ * The signals that this domain owes its neighbours. One is repeated only if it can have been lost: in a new session, or once a marker of the
+ * {@link PathMonitor} has overtaken it. Toward a silent path only a few are kept, and a {@link Sweep} derives the rest from the replicated
+ * state again when the path answers. See journal/decisions/transaction-and-outbox.md.
  */
 public final class Outbox {
     public static final long MIN_INTERVAL_MS = 300;
@@ -24,6 +25,10 @@ public final class Outbox {
 
     private static final int ROUND_TRIP_FACTOR = 3;
     private static final int PROBES_PER_SILENT_PATH = 8;
+    /** For each path and second, of the signals that a marker has overtaken again. Most of those wait for something else. */
+    private static final int MAX_REPETITION_RATE = 32;
+    /** For each path and second, of the signals that are a deadline old although no marker has overtaken them. */
+    private static final int BACKSTOP_RATE = 1;
 
     /** One signal that awaits its answer. */
     public abstract static class Entry {
@@ -37,6 +42,11 @@ public final class Outbox {
         /** The sweep whose pass has added this entry. */
         private @Nullable Sweep<?> tracker;
 
+        private @Nullable List<String> signalPath;
+        /** Whether the signal has been repeated, or has been left to its first repetition. */
+        private boolean repeated;
+
+        private boolean repeatedAfterDrain;
         private boolean timedOut;
         private boolean stalled;
 
@@ -52,6 +62,16 @@ public final class Outbox {
         /** Returns the domains that the answer depends on. */
         protected List<String> getDomains() {
             return List.of(getNeighbourId());
+        }
+
+        /** Returns the domains that the signal crosses, in order and without this one. */
+        protected List<String> listSignalPath() {
+            return List.of(getNeighbourId());
+        }
+
+        /** Returns whether no answer is needed any more. The entry then ends in place of its next repetition. */
+        protected boolean isObsolete() {
+            return false;
         }
 
         /** Called at most once. */
@@ -71,7 +91,14 @@ public final class Outbox {
 
         /** Such an entry stalls after the current handler, and may then be evicted, so waiting for it would only add it again. */
         public final boolean isOnSilentPath() {
-            return outbox != null && outbox.isSilent(outbox.findPath(this));
+            return outbox != null && outbox.isSilent(this);
+        }
+
+        public final List<String> getSignalPath() {
+            if (signalPath == null) {
+                signalPath = listSignalPath();
+            }
+            return signalPath;
         }
 
         public final long getFirstSendMs() {
@@ -134,6 +161,13 @@ public final class Outbox {
         protected List<String> getDomains() {
             return local.attempt().getDomainsList();
         }
+
+        @Override
+        protected List<String> listSignalPath() {
+            return getNeighbourId().equals(local.getDownstreamDomain())
+                    ? local.listDownstreamDomains()
+                    : local.listUpstreamDomains();
+        }
     }
 
     /** A path with entries that have timed out. It is no neighbour, because a dead carrier must delay only what crosses it. */
@@ -148,6 +182,12 @@ public final class Outbox {
 
     private final Scheduler scheduler;
     private final Scheduler.PeriodicCheck timeoutCheck;
+    private final PathMonitor pathMonitor;
+    private final RepetitionLimit repetitionLimit = new RepetitionLimit(MAX_REPETITION_RATE);
+    private final RepetitionLimit backstopLimit = new RepetitionLimit(BACKSTOP_RATE);
+    /** The entries that were due at the last check, and await a marker. */
+    private final Map<List<String>, List<Entry>> dueEntriesByPath = new HashMap<>();
+
     private final Map<List<String>, OverduePath> overduePaths = new HashMap<>();
 
     /** The sentinel of a circular list, in the order of the last send. */
@@ -168,10 +208,30 @@ public final class Outbox {
     Outbox(Scheduler scheduler) {
         this.scheduler = scheduler;
         this.timeoutCheck = scheduler.createPeriodicCheck(this::checkTimeouts);
+        this.pathMonitor = new PathMonitor(scheduler, this::onPathDrained);
+    }
+
+    public PathMonitor getPathMonitor() {
+        return pathMonitor;
     }
 
     /** Sends the signal of {@code entry}, which is new, and repeats it until it ends. */
     public void add(Entry entry) {
+        register(entry);
+        entry.send();
+        if (entry.outbox != null && isSilent(entry)) {
+            // The caller may not have finished with the entry.
+            scheduler.enqueue(() -> handleTimeout(entry));
+        }
+    }
+
+    /** As {@link #add}, for a signal that is needed only after a loss. It is first sent when a repetition would be. */
+    public void addUnsent(Entry entry) {
+        register(entry);
+        entry.repeated = true;
+    }
+
+    private void register(Entry entry) {
         entry.outbox = this;
         entry.firstSendMs = scheduler.getMonotonicMs();
         entry.tracker = currentTracker;
@@ -179,11 +239,7 @@ public final class Outbox {
             currentTracker.countEntries(1, 1);
         }
         timeoutCheck.ensureScheduled();
-        sendEntry(entry, entry.firstSendMs);
-        if (entry.outbox != null && isSilent(findPath(entry))) {
-            // The caller may not have finished with the entry.
-            scheduler.enqueue(() -> handleTimeout(entry));
-        }
+        moveToEnd(entry, entry.firstSendMs);
     }
 
     /** Repeats what the previous session may have lost. */
@@ -191,7 +247,8 @@ public final class Outbox {
         long nowMs = scheduler.getMonotonicMs();
         for (Entry entry : listEntries(nowMs)) {
             if (entry.outbox != null && entry.getNeighbourId().equals(neighbourId)) {
-                sendEntry(entry, nowMs);
+                moveToEnd(entry, nowMs);
+                entry.send();
             }
         }
     }
@@ -216,16 +273,51 @@ public final class Outbox {
         long nowMs = scheduler.getMonotonicMs();
         long queueingMs =
                 nowMs < slowestExpiryMs ? Math.min(ROUND_TRIP_FACTOR * slowestRoundTripMs, Limits.DEADLINE_MS) : 0;
+        dueEntriesByPath.clear();
         for (Entry entry : listEntries(nowMs - Math.max(MIN_INTERVAL_MS, queueingMs))) {
-            if (nowMs - entry.lastSendMs >= Math.min((nowMs - entry.firstSendMs) / 2, MAX_INTERVAL_MS)) {
-                handleTimeout(entry);
-                if (entry.outbox != null) {
-                    moveToEnd(entry, nowMs);
-                    entry.repeatAfterTimeout();
-                }
-            }
+            checkEntry(entry, nowMs);
         }
         return head.next != head;
+    }
+
+    private void onPathDrained(List<String> signalPath) {
+        long nowMs = scheduler.getMonotonicMs();
+        for (Entry entry : Objects.requireNonNullElse(dueEntriesByPath.remove(signalPath), List.<Entry>of())) {
+            checkEntry(entry, nowMs);
+        }
+    }
+
+    private void checkEntry(Entry entry, long nowMs) {
+        long idleMs = nowMs - entry.lastSendMs;
+        if (entry.outbox == null
+                || idleMs < Math.clamp((nowMs - entry.firstSendMs) / 2, MIN_INTERVAL_MS, MAX_INTERVAL_MS)) {
+            return;
+        }
+        if (entry.isObsolete()) {
+            entry.cancel();
+            return;
+        }
+        List<String> signalPath = entry.getSignalPath();
+        boolean drained = pathMonitor.hasDrained(signalPath, entry.lastSendMs);
+        if (!drained) {
+            dueEntriesByPath.computeIfAbsent(signalPath, _ -> new ArrayList<>()).add(entry);
+            if (idleMs < Limits.DEADLINE_MS) {
+                return;
+            }
+        }
+        handleTimeout(entry);
+        if (entry.outbox != null && mayRepeat(entry, drained, nowMs)) {
+            entry.repeated = true;
+            entry.repeatedAfterDrain = drained;
+            moveToEnd(entry, nowMs);
+            entry.repeatAfterTimeout();
+        }
+    }
+
+    private boolean mayRepeat(Entry entry, boolean drained, long nowMs) {
+        return drained
+                ? !entry.repeated || repetitionLimit.tryAcquire(entry.getSignalPath(), nowMs)
+                : backstopLimit.tryAcquire(entry.getSignalPath(), nowMs);
     }
 
     private void handleTimeout(Entry entry) {
@@ -233,10 +325,10 @@ public final class Outbox {
             return;
         }
         OverduePath path = entry.path != null ? entry.path : addToPath(entry);
-        if (isSilent(path) || scheduler.getMonotonicMs() - entry.firstSendMs >= MAX_INTERVAL_MS) {
+        if (isSilent(entry) || scheduler.getMonotonicMs() - entry.firstSendMs >= MAX_INTERVAL_MS) {
             entry.markStalled();
         }
-        Sweep<?> source = entry.outbox != null && isSilent(path) ? entry.getSource() : null;
+        Sweep<?> source = entry.outbox != null && isSilent(entry) ? entry.getSource() : null;
         if (source != null && path.probes.size() < PROBES_PER_SILENT_PATH) {
             path.probes.add(entry);
         } else if (source != null && !path.probes.contains(entry)) {
@@ -269,6 +361,9 @@ public final class Outbox {
     }
 
     private void removeEntry(Entry entry, boolean answered) {
+        if (entry.repeatedAfterDrain) {
+            repetitionLimit.recordSuccess(entry.getSignalPath());
+        }
         OverduePath path = findPath(entry);
         detachEntry(entry);
         if (path != null) {
@@ -295,11 +390,6 @@ public final class Outbox {
         if (entry.tracker != null) {
             entry.tracker.countEntries(-1, entry.timedOut ? 0 : -1);
         }
-    }
-
-    private void sendEntry(Entry entry, long nowMs) {
-        moveToEnd(entry, nowMs);
-        entry.send();
     }
 
     private void moveToEnd(Entry entry, long nowMs) {
@@ -331,7 +421,10 @@ public final class Outbox {
         return overduePaths.isEmpty() ? null : overduePaths.get(entry.getDomains());
     }
 
-    private boolean isSilent(@Nullable OverduePath path) {
-        return path != null && scheduler.getMonotonicMs() - path.silenceStartMs >= MAX_INTERVAL_MS;
+    private boolean isSilent(Entry entry) {
+        OverduePath path = findPath(entry);
+        return path != null
+                && scheduler.getMonotonicMs() - path.silenceStartMs >= MAX_INTERVAL_MS
+                && !pathMonitor.isSlow(entry.getSignalPath());
     }
 }

@@ -15,7 +15,7 @@ public interface Neighbours {
         CompletableFuture<ByteString> handleRequest(String domainId, ByteString request);
     }
 
-    /** Queues {@code signal} until {@link #flush}, or drops it if there is no session. A congested one keeps only border messages. */
+    /** Queues {@code signal} until {@link #flush}, or drops it if there is no session. A congested one keeps only border messages and markers. */
     void sendSignal(String domainId, Signal signal);
 
     default void sendPeerSignal(String domainId, PeerSignal signal) {

@@ -46,14 +46,14 @@ final class SignalWriter {
 
     /**
      * Drops signals if the connection is congested, before the codec has numbered them. Border messages stay, because some are
-     * repeated only in a new session.
+     * repeated only in a new session. So do markers, whose return tells the senders of the dropped signals to repeat them.
      */
     void flush() {
         List<PeerSignal> batch = signals;
         signals = new ArrayList<>();
         if (connection.isCongested()) {
             batch.removeIf(signal -> !(signal instanceof PeerSignal.Message(Signal message))
-                    || message.getBorderMessage().isEmpty());
+                    || (message.getBorderMessage().isEmpty() && !message.hasMarker()));
         }
         if (!batch.isEmpty()) {
             connection.sendFrame(

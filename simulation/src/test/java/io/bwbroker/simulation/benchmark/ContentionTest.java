@@ -1,10 +1,11 @@
 package io.bwbroker.simulation.benchmark;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bwbroker.simulation.benchmark.Race.Shape;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ContentionTest {
     @Test
@@ -29,18 +30,11 @@ class ContentionTest {
         assertNoTimeout(new Race(Shape.RING, 500, 1_000_000), 0);
     }
 
-    /** The known issue replica-9. The right count is 0. */
-    @Test
-    void expectedFailureOverloadedDomainCausesTimeouts() {
-        assertThat(new Race(Shape.ONE_LINK, 500, 12_000).run(0, 5_000).timeoutCount())
-                .isPositive();
-    }
-
-    /** The known issue replica-8. The race must end without this error. */
-    @Test
-    void expectedFailureStarvedDomainKeepsHolds() {
-        assertThatThrownBy(() -> new Race(Shape.ONE_LINK, 500, 12_000).run(0, 10_000))
-                .hasMessageContaining("has leaked the hold");
+    /** Every racer crosses one domain, whose first holds and their answers are 4 or 8 s of work. No hold may outlast the race by 10 s. */
+    @ParameterizedTest
+    @ValueSource(longs = {5_000, 10_000})
+    void overloadedDomainCausesNoTimeoutAndKeepsNoHold(long processingTimeUs) {
+        assertNoTimeout(new Race(Shape.ONE_LINK, 500, 12_000), processingTimeUs);
     }
 
     private static void assertNoTimeout(Race race, long processingTimeUs) {

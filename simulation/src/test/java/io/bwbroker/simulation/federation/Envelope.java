@@ -37,6 +37,14 @@ public record Envelope(String from, String to, Signal signal) {
         if (!signal.getBorderMessage().isEmpty()) {
             return "%s -> %s %s".formatted(from, to, parseBorderMessage().getKindCase());
         }
+        if (signal.hasMarker()) {
+            return "%s -> %s marker path=%s sentMs=%d"
+                    .formatted(
+                            from,
+                            to,
+                            signal.getMarker().getDomainsList(),
+                            signal.getMarker().getSentMs());
+        }
         Attempt attempt = parseAttempt(signal.getAttempt());
         return "%s -> %s %s %s attempt=%d/%d path=%s mbps=%d"
                 .formatted(

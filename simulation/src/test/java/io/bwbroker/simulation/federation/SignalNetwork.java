@@ -23,9 +23,10 @@ public final class SignalNetwork {
     private final Set<Direction> cuts = new HashSet<>();
     private Predicate<Envelope> interceptor = envelope -> false;
     private Predicate<Envelope> borderInterceptor = envelope -> false;
+    private Predicate<Envelope> markerInterceptor = envelope -> false;
     private UnaryOperator<Envelope> borderRewriter = UnaryOperator.identity();
     private final Map<String, Long> busyUntilUsByDomain = new HashMap<>();
-    private long processingTimeUs;
+    private final Map<String, Long> processingTimesUsByDomain = new HashMap<>();
     private boolean sessionUpdateScheduled;
 
     SignalNetwork(Federation federation) {
@@ -43,6 +44,11 @@ public final class SignalNetwork {
         borderInterceptor = newInterceptor;
     }
 
+    /** As {@link #setInterceptor}, for markers. */
+    public void setMarkerInterceptor(Predicate<Envelope> newInterceptor) {
+        markerInterceptor = newInterceptor;
+    }
+
     /** {@code newRewriter} replaces each border message on its way. The interceptor does not see those. */
     public void setBorderRewriter(UnaryOperator<Envelope> newRewriter) {
         borderRewriter = newRewriter;
@@ -50,7 +56,11 @@ public final class SignalNetwork {
 
     /** Makes every domain slow: it handles one signal at a time, in order of arrival, and each takes {@code timeUs}. */
     public void setProcessingTimeUs(long timeUs) {
-        processingTimeUs = timeUs;
+        federation.getSpec().listDomainIds().forEach(domainId -> setProcessingTimeUs(domainId, timeUs));
+    }
+
+    public void setProcessingTimeUs(String domainId, long timeUs) {
+        processingTimesUsByDomain.put(domainId, timeUs);
     }
 
     public void setCut(String from, String to, boolean cut) {
@@ -75,9 +85,11 @@ public final class SignalNetwork {
         }
         federation.trace("%s sends %s", sender, envelope);
         scheduler.addToTrace(signal.getAttempt().hashCode() + signal.getTypeValue());
-        federation.runCheck(() -> federation.getObserver().onSignalSent(sender, envelope));
+        if (!signal.hasMarker()) {
+            federation.runCheck(() -> federation.getObserver().onSignalSent(sender, envelope));
+        }
         Conditions conditions = federation.getConditions();
-        if (interceptor.test(envelope)) {
+        if ((signal.hasMarker() ? markerInterceptor : interceptor).test(envelope)) {
             federation.getFaults().recordFault(envelope.from(), to);
             return;
         }
@@ -123,11 +135,11 @@ public final class SignalNetwork {
     }
 
     private void deliverInTurn(Envelope envelope) {
+        long processingTimeUs = processingTimesUsByDomain.getOrDefault(envelope.to(), 0L);
         if (processingTimeUs == 0) {
             deliver(envelope);
             return;
         }
-        federation.getFaults().recordFault(envelope.to());
         long nowUs = scheduler.getTimeUs();
         long endUs = Math.max(nowUs, busyUntilUsByDomain.getOrDefault(envelope.to(), nowUs)) + processingTimeUs;
         busyUntilUsByDomain.put(envelope.to(), endUs);

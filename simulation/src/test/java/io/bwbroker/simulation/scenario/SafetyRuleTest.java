@@ -110,7 +110,7 @@ class SafetyRuleTest {
         scenario.failOver("d0");
         scenario.dropTypes(HELD);
         scenario.reserve("r", 6_000);
-        scenario.runForMs(500);
+        scenario.runForMs(1_000);
         Signal inquiry = scenario.listSent("d1", "d0", INQUIRE).getFirst();
         scenario.federation.getNetwork().deliver(new Envelope("d1", "d0", inquiry), deposed);
         assertThat(scenario.listSent("d0", "d1", ABORT)).isEmpty();

@@ -2,6 +2,7 @@ package io.bwbroker.core.origin.attempts;
 
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.state.ClockGuard;
+import io.bwbroker.core.state.PathMonitor;
 import io.bwbroker.core.state.Scheduler;
 
 /** When a request or a group is refused for lack of progress. Load must only delay it. See docs/carrier/overload.md. */
@@ -13,6 +14,7 @@ public final class Deadline {
     private final RecentDelays recentDelays;
     private final long startMs;
     private long progressMs;
+    private long delayedUntilMs;
     private boolean stalled;
 
     public Deadline(Scheduler scheduler, RecentDelays recentDelays) {
@@ -36,8 +38,28 @@ public final class Deadline {
         stalled = true;
     }
 
+    /** Records that the request waits for a path that is alive but slow. */
+    public void recordDelay(long nowMs) {
+        delayedUntilMs = nowMs + PathMonitor.SLOW_ROUND_TRIP_MS;
+    }
+
+    /** Returns whether a slow path explains the lack of progress. It still does for a moment after its queues have drained. */
+    public boolean isDelayed(long nowMs) {
+        return nowMs < delayedUntilMs;
+    }
+
+    public boolean hasReachedMaxAge(long nowMs) {
+        return getAgeMs(nowMs) >= MAX_AGE_MS;
+    }
+
     public boolean hasPassed(long nowMs) {
-        if (getAgeMs(nowMs) >= MAX_AGE_MS || isOverdue(progressMs, nowMs)) {
+        if (hasReachedMaxAge(nowMs)) {
+            return true;
+        }
+        if (isDelayed(nowMs)) {
+            return false;
+        }
+        if (isOverdue(progressMs, nowMs)) {
             return true;
         }
         // A hold lasts for a round trip and a half, so it gets twice the extension.

@@ -1,6 +1,7 @@
 package io.bwbroker.core.origin.flow;
 
 import io.bwbroker.core.model.routing.Route;
+import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.Scheduler;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -26,6 +27,7 @@ public final class ProbeQueue {
     private final CongestionWindow window;
     private final SequencedSet<Prober> waiters = new LinkedHashSet<>();
     private int openCount;
+    private long delayedUntilMs;
 
     ProbeQueue(Scheduler scheduler, int maxWindowSize, IntSupplier targetDelayMs) {
         this.scheduler = scheduler;
@@ -52,6 +54,15 @@ public final class ProbeQueue {
     public void recordRefusal() {
         window.growSize();
         recordProgress();
+    }
+
+    /** Records that an open probe waits for a slow path. */
+    public void recordDelay(long nowMs) {
+        delayedUntilMs = nowMs + Outbox.MIN_INTERVAL_MS;
+    }
+
+    public boolean isDelayed(long nowMs) {
+        return nowMs < delayedUntilMs;
     }
 
     public void closeProbe() {

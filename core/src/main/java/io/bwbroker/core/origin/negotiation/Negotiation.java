@@ -42,6 +42,8 @@ public abstract class Negotiation extends Operation {
     private static final int MAX_UNQUOTED_REFUSALS = 8;
 
     private static final int MAX_EARLIER_REFUSALS = 16;
+    /** A slow path is then known before the search for a backup ends, and a long one causes no markers. */
+    private static final long MIN_MONITORED_AGE_MS = 800;
 
     final Negotiations negotiations;
 
@@ -126,6 +128,10 @@ public abstract class Negotiation extends Operation {
     /** Called periodically until the deadline. */
     protected void checkAttempts(long nowMs) {}
 
+    protected boolean isWaitingForSlowPath(long nowMs) {
+        return negotiations.scheduler.getOutbox().getPathMonitor().isSlow(listSignalPath());
+    }
+
     protected boolean hasExpired(long nowMs) {
         return deadline.hasPassed(nowMs);
     }
@@ -193,12 +199,15 @@ public abstract class Negotiation extends Operation {
 
     protected final void checkProgress(long nowMs) {
         long ageMs = nowMs - startMs;
+        if (ageMs >= MIN_MONITORED_AGE_MS && isWaitingForSlowPath(nowMs)) {
+            deadline.recordDelay(nowMs);
+        }
         if (permit.isReleased()) {
             // Only a quote loses its permit early: its call has been answered.
             cancel();
         } else if (hasExpired(nowMs)) {
             refuseRequest(unreachable != null ? unreachable : createTimeoutRefusal(deadline.getAgeMs(nowMs)), true);
-        } else if (pendingPrimary != null && ageMs >= Limits.DEADLINE_MS / 2) {
+        } else if (pendingPrimary != null && ageMs >= Limits.DEADLINE_MS / 2 && !deadline.isDelayed(nowMs)) {
             // A backup that cannot be checked in time must not cost the primary.
             search.abandonProtection();
             tryNextRoute();
@@ -274,6 +283,7 @@ public abstract class Negotiation extends Operation {
 
     final void onUnreachable(Refusal refusal) {
         unreachable = refusal;
+        negotiations.scheduler.getOutbox().getPathMonitor().resetPath(listSignalPath());
         if (lastRoute) {
             abandonRoute();
             setTimer(getUnreachableRetryMs(), () -> tryRoute(true));
@@ -336,6 +346,10 @@ public abstract class Negotiation extends Operation {
     public final void cancel() {
         abandonRoute();
         negotiations.removeNegotiation(this);
+    }
+
+    private List<String> listSignalPath() {
+        return route.domains().subList(1, route.domains().size());
     }
 
     private List<Disruption> listReplacedDisruptions() {

@@ -77,10 +77,11 @@ public final class Quote extends Negotiation {
         finishQuote(quote.build());
     }
 
-    /** A quote cannot stay pending, so it must end before its call does. */
+    /** A quote cannot stay pending, so it ends before its call does. On a slow path it does not, and the call is shed. */
     @Override
     protected boolean hasExpired(long nowMs) {
-        return deadline.getAgeMs(nowMs) >= Limits.DEADLINE_MS;
+        return deadline.hasReachedMaxAge(nowMs)
+                || (deadline.getAgeMs(nowMs) >= Limits.DEADLINE_MS && !deadline.isDelayed(nowMs));
     }
 
     @Override

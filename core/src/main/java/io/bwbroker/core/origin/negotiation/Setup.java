@@ -84,6 +84,16 @@ public abstract class Setup extends Negotiation implements ProbeQueue.Prober {
         forgetProbe();
     }
 
+    /** A probe that waits in the queue is delayed by the routes of the open ones. */
+    @Override
+    protected boolean isWaitingForSlowPath(long nowMs) {
+        boolean slow = super.isWaitingForSlowPath(nowMs);
+        if (slow && probe != null) {
+            permit.getProbeQueue().recordDelay(nowMs);
+        }
+        return slow || (probeQueued && permit.getProbeQueue().isDelayed(nowMs));
+    }
+
     @Override
     protected void checkAttempts(long nowMs) {
         if (hold != null && holdQueued && deadline.isOverdue(holdStartMs, nowMs)) {
