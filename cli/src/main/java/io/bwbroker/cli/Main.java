@@ -65,6 +65,8 @@ public final class Main {
 
     /** Builds only the subcommand that {@code arguments} name, since reflecting on all of them takes most of a short command's time. */
     public static int executeCommand(List<Class<?>> extraCommands, String[] arguments) {
+        // By default the JDK drops the credentials of https_proxy.
+        System.setProperty("jdk.http.auth.tunneling.disabledSchemes", "");
         return Stream.concat(COMMANDS.stream(), extraCommands.stream())
                 .filter(command -> arguments.length > 0
                         && command.getAnnotation(Command.class).name().equals(arguments[0]))

@@ -3,6 +3,8 @@ package io.bwbroker.client;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.ProxySelector;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -10,6 +12,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
+import java.nio.channels.UnresolvedAddressException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -26,7 +29,8 @@ final class NodeConnection {
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
 
     private final URI url;
-    private final Supplier<HttpClient> clientFactory;
+    private final @Nullable HttpsProxy proxy;
+    private final Supplier<HttpClient.Builder> clientFactory;
     private @Nullable HttpClient httpClient;
     /** The last client whose connection has delivered nothing during a whole status call. */
     private volatile @Nullable HttpClient silentClient;
@@ -39,7 +43,8 @@ final class NodeConnection {
     private volatile long lastActivityNanos = System.nanoTime();
     private volatile long lastFailureNanos = System.nanoTime() - FAILURE_PENALTY.toNanos();
 
-    NodeConnection(URI url, Supplier<HttpClient> clientFactory) {
+    NodeConnection(URI url, @Nullable HttpsProxy proxy, Supplier<HttpClient.Builder> clientFactory) {
+        this.proxy = proxy;
         this.url = url.resolve("/");
         this.clientFactory = clientFactory;
     }
@@ -92,6 +97,29 @@ final class NodeConnection {
         }
     }
 
+    /** {@link HttpClient} sends {@code Proxy-Authorization} only to the proxy. */
+    HttpRequest.Builder createRequest(String path) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(url.resolve(path));
+        String authorization = proxy == null ? null : proxy.authorization();
+        return authorization == null ? request : request.header("Proxy-Authorization", authorization);
+    }
+
+    String describeFailure(IOException failure) {
+        String cause = switch (failure) {
+            case ConnectException _ ->
+                isCausedBy(failure, UnresolvedAddressException.class)
+                        ? "cannot resolve the host name"
+                        : "cannot connect";
+            case HttpTimeoutException _ -> "no answer in time";
+            default -> failure.toString();
+        };
+        return proxy == null ? cause : cause + " through the proxy " + proxy + " of https_proxy";
+    }
+
+    static boolean isCausedBy(@Nullable Throwable failure, Class<? extends Throwable> type) {
+        return failure != null && (type.isInstance(failure) || isCausedBy(failure.getCause(), type));
+    }
+
     synchronized void recordFailure() {
         lastFailureNanos = System.nanoTime();
         if (connection != null && connection.isDone()) {
@@ -120,9 +148,21 @@ final class NodeConnection {
             httpClient = null;
         }
         if (httpClient == null) {
-            httpClient = clientFactory.get();
+            httpClient = createHttpClient();
         }
         return httpClient;
+    }
+
+    private HttpClient createHttpClient() {
+        HttpClient.Builder builder = clientFactory.get();
+        if (proxy != null) {
+            builder.proxy(ProxySelector.of(proxy.address()));
+        } else if (HttpsProxy.parseAddress(url.getHost()) != null) {
+            // Only a DNS lookup blocks the executor. Without one, a pool would only add a thread switch to each
+            // response.
+            builder.executor(Runnable::run);
+        }
+        return builder.build();
     }
 
     private synchronized CompletableFuture<?> getConnection() {
@@ -144,9 +184,8 @@ final class NodeConnection {
 
     private CompletableFuture<?> requestStatus() {
         long startNanos = System.nanoTime();
-        HttpRequest request = HttpRequest.newBuilder(url.resolve("v1/status"))
-                .timeout(RetryRules.RESPONSE_TIMEOUT)
-                .build();
+        HttpRequest request =
+                createRequest("/v1/status").timeout(RetryRules.RESPONSE_TIMEOUT).build();
         HttpClient client = getHttpClient();
         return client.sendAsync(request, BodyHandlers.discarding()).whenComplete((_, failure) -> {
             if (failure == null) {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -58,7 +57,7 @@ final class Transport implements AutoCloseable {
         this.authorization = "Bearer " + token;
         this.timeout = timeout;
         this.nodes = endpoint.nodeUrls().stream()
-                .map(url -> new NodeConnection(url, this::createHttpClient))
+                .map(url -> new NodeConnection(url, HttpsProxy.find(url, System.getenv()), this::createClientBuilder))
                 .toList();
     }
 
@@ -104,7 +103,7 @@ final class Transport implements AutoCloseable {
                     RESPONSE_TIMEOUT,
                     timeout.plus(RESPONSE_TIMEOUT)));
         } catch (IOException failure) {
-            throw new BrokerException("GET " + url + path + " failed: " + describeFailure(failure), failure);
+            throw new BrokerException("GET " + url + path + " failed: " + node.describeFailure(failure), failure);
         } catch (InterruptedException interruption) {
             throw createInterruption(interruption);
         }
@@ -189,7 +188,7 @@ final class Transport implements AutoCloseable {
                     silenceTimeout = RetryRules.extendSilenceTimeout(silenceTimeout);
                 }
                 selectNextNode(index);
-                lastResult = describeFailure(failure) + (lastAnswer == null ? "" : "; last answer: " + lastAnswer);
+                lastResult = node.describeFailure(failure) + (lastAnswer == null ? "" : "; last answer: " + lastAnswer);
             }
             maybeExecutedEarlier |= maybeExecuted;
             long delayMs = RetryRules.computeDelayMs((System.nanoTime() - startNanos) / 1_000_000, retryAfterMs);
@@ -210,15 +209,11 @@ final class Transport implements AutoCloseable {
         }
     }
 
-    private HttpClient createHttpClient() {
+    private HttpClient.Builder createClientBuilder() {
         if (closed) {
             throw new OutcomeUnknownException("the client of domain " + endpoint.id() + " is closed", null);
         }
-        // Nothing that runs on the executor blocks, so a pool would only add a thread switch to each response.
-        return HttpClient.newBuilder()
-                .sslContext(endpoint.createSslContext())
-                .executor(Runnable::run)
-                .build();
+        return HttpClient.newBuilder().sslContext(endpoint.createSslContext());
     }
 
     /** The repetition of such a call gets 404 if the first attempt has succeeded. */
@@ -227,8 +222,7 @@ final class Transport implements AutoCloseable {
     }
 
     private HttpRequest createRequest(NodeConnection node, HttpCall call) {
-        HttpRequest.Builder request =
-                HttpRequest.newBuilder(node.getUrl().resolve(call.path())).header("Authorization", authorization);
+        HttpRequest.Builder request = node.createRequest(call.path()).header("Authorization", authorization);
         Object body = call.body();
         if (body == null) {
             return request.method(call.method(), BodyPublishers.noBody()).build();
@@ -273,16 +267,8 @@ final class Transport implements AutoCloseable {
         }
     }
 
-    private static String describeFailure(IOException failure) {
-        return switch (failure) {
-            case ConnectException _ -> "cannot connect";
-            case HttpTimeoutException _ -> "no answer in time";
-            default -> failure.toString();
-        };
-    }
-
-    private static boolean hasCertificateCause(@Nullable Throwable failure) {
-        return failure != null && (failure instanceof CertificateException || hasCertificateCause(failure.getCause()));
+    private static boolean hasCertificateCause(Throwable failure) {
+        return NodeConnection.isCausedBy(failure, CertificateException.class);
     }
 
     private static Duration limitToDeadline(Duration duration, long deadlineNanos) {

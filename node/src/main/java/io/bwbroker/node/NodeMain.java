@@ -4,6 +4,7 @@ import io.bwbroker.node.config.NodeConfigFile;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.Objects;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +21,9 @@ public final class NodeMain {
     }
 
     public static void run(String[] arguments, NodePlatform platform) throws InterruptedException {
+        // The JDK ignores a record's TTL and caches for 30 s, but a peer may restart at another address under its name.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> stopOnFatalError(failure));
         // Netty looks up its thread-local state in every iteration of the event loop, which this class makes a field
         // access.

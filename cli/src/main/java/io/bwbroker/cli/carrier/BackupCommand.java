@@ -48,6 +48,8 @@ final class BackupCommand implements Callable<Integer> {
             throw new CommandException("the directory " + directory + " does not exist");
         }
         Path partialFile = Files.createTempFile(directory, ".backup-", ".tmp");
+        // It has the domain's secret, and SIGINT skips the finally block.
+        partialFile.toFile().deleteOnExit();
         try {
             try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(partialFile))) {
                 if (dataDirectory == null) {

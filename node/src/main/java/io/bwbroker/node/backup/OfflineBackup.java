@@ -3,8 +3,6 @@ package io.bwbroker.node.backup;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.json.Json;
@@ -14,7 +12,6 @@ import io.bwbroker.raft.storage.ReplicaStore;
 import io.bwbroker.raft.storage.StoreSnapshot;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -33,12 +30,9 @@ public final class OfflineBackup {
     public static long writeBackup(List<NodeConfig> nodes, Path dataDirectory, OutputStream output) throws IOException {
         Preconditions.checkState(ReplicaDirectory.hasState(dataDirectory), "data directory %s is empty", dataDirectory);
         // Opening a directory converts the formats of an earlier release, which could then no longer start on it.
-        Path copy = Files.createTempDirectory("bwbroker-data-");
-        try {
-            ReplicaDirectory.copyState(dataDirectory, copy);
-            return writeBackupOfCopy(nodes, dataDirectory, copy, output);
-        } finally {
-            MoreFiles.deleteRecursively(copy, RecursiveDeleteOption.ALLOW_INSECURE);
+        try (TemporaryDirectory copy = new TemporaryDirectory()) {
+            ReplicaDirectory.copyState(dataDirectory, copy.getPath());
+            return writeBackupOfCopy(nodes, dataDirectory, copy.getPath(), output);
         }
     }
 

@@ -4,6 +4,7 @@ import io.bwbroker.node.config.NodeConfig;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -21,7 +22,6 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.concurrent.TimeUnit;
@@ -62,26 +62,32 @@ public final class Transports {
     }
 
     /**
-     * Returns a bootstrap whose connections come from the listen address of {@code config}, unless that is a wildcard,
-     * and which resolves remote DNS names off the loop. This method resolves the listen address itself, so call it
-     * once at start-up and {@link Bootstrap#clone} the result.
+     * Returns a bootstrap whose connections come from the {@link LocalAddresses} of {@code config}, and which resolves remote DNS names off
+     * the loop. This method resolves the local addresses itself, so call it once at start-up and {@link Bootstrap#clone} the result.
      */
     public static Bootstrap createClientBootstrap(NodeConfig config, EventLoop eventLoop) {
+        return createClientBootstrap(LocalAddresses.resolve(config), InetAddress::getAllByName, eventLoop);
+    }
+
+    static Bootstrap createClientBootstrap(
+            LocalAddresses localAddresses, BlockingResolverGroup.Lookup nameService, EventLoop eventLoop) {
+        BlockingResolverGroup resolver = new BlockingResolverGroup(nameService);
+        ChannelFactory<SocketChannel> channelFactory = () -> {
+            SocketChannel channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+            channel.pipeline().addLast(new ConnectHandler(localAddresses, resolver));
+            return channel;
+        };
         // SO_REUSEADDR lets a node listen on a port that an outgoing connection happens to use as its ephemeral port.
         Bootstrap bootstrap = new Bootstrap()
                 .group(eventLoop)
-                .channel(getSocketChannelClass())
-                .resolver(new BlockingResolverGroup(InetAddress::getAllByName))
+                .channelFactory(channelFactory)
+                .resolver(resolver)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.TCP_NODELAY, true)
                 .option(ChannelOption.SO_KEEPALIVE, true);
-        InetSocketAddress localAddress = new InetSocketAddress(config.getListenHost(), 0);
-        if (localAddress.isUnresolved() || !localAddress.getAddress().isAnyLocalAddress()) {
-            bootstrap.localAddress(localAddress);
-            if (Epoll.isAvailable()) {
-                // The port is then chosen by connect(), which can share it between different destinations.
-                bootstrap.option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
-            }
+        if (Epoll.isAvailable()) {
+            // The port is then chosen by connect(), which can share it between different destinations.
+            bootstrap.option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
         }
         return bootstrap;
     }

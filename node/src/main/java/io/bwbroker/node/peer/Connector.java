@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.network.DescriptorBudget;
 import io.bwbroker.node.network.EventLoops;
+import io.bwbroker.node.network.LocalAddresses;
 import io.bwbroker.node.network.Transports;
 import io.bwbroker.node.network.UnauthenticatedChannels;
 import io.bwbroker.node.security.NodeIdentity;
@@ -91,9 +92,10 @@ final class Connector {
     }
 
     ChannelFuture bind() {
-        ChannelFuture future = Transports.createServerBootstrap(edgeLoop)
-                .childHandler(acceptor)
-                .bind(config.getListenHost(), config.getLocalMember().peerPort());
+        ChannelFuture future = LocalAddresses.resolve(config)
+                .bindAll(
+                        Transports.createServerBootstrap(edgeLoop).childHandler(acceptor),
+                        config.getLocalMember().peerPort());
         serverChannel = future.channel();
         return future;
     }

@@ -1,6 +1,7 @@
 package io.bwbroker.node.peer;
 
 import io.bwbroker.node.network.Channels;
+import io.bwbroker.node.security.PeerName;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
@@ -12,15 +13,25 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Repeats connection attempts to one node. It has a timer only while it is started. */
 final class Dialler {
     /** While SYNs get no answer, attempts overlap at this interval, so a healed partition is noticed within it. */
     private static final long PARALLEL_ATTEMPT_INTERVAL_MS = 200;
 
+    /** A restart of the peer is routine, so only longer failures are logged. */
+    private static final long WARNING_DELAY_MS = 5000;
+
+    private static final long WARNING_INTERVAL_MS = 300_000;
+    private static final long NO_FAILURE = Long.MAX_VALUE;
+    private static final Logger LOG = LoggerFactory.getLogger(Dialler.class);
+
     /** The first attempt starts after a random delay in the given range. The interval then doubles up to its maximum. */
     record Schedule(long minDelayMs, long maxDelayMs, long minIntervalMs, long maxIntervalMs) {}
 
+    private final PeerName peer;
     private final EventLoop eventLoop;
     private final Function<InetSocketAddress, ChannelFuture> connectFunction;
     private final List<Channel> attempts = new ArrayList<>();
@@ -29,7 +40,10 @@ final class Dialler {
     private long attemptCount;
     private long lastAttemptTimeMs = getMonotonicMs() - TimeUnit.HOURS.toMillis(1);
 
-    Dialler(EventLoop eventLoop, Function<InetSocketAddress, ChannelFuture> connectFunction) {
+    private long nextWarningTimeMs = NO_FAILURE;
+
+    Dialler(PeerName peer, EventLoop eventLoop, Function<InetSocketAddress, ChannelFuture> connectFunction) {
+        this.peer = peer;
         this.eventLoop = eventLoop;
         this.connectFunction = connectFunction;
     }
@@ -68,6 +82,7 @@ final class Dialler {
                 Channels.abortChannel(attempt);
             }
         }
+        nextWarningTimeMs = NO_FAILURE;
     }
 
     private void scheduleAttempt(long delayMs, long nextIntervalMs, Schedule schedule) {
@@ -89,12 +104,32 @@ final class Dialler {
 
     private void startAttempt() {
         lastAttemptTimeMs = getMonotonicMs();
-        ChannelFuture connectFuture = connectFunction.apply(addresses.get((int) (attemptCount++ % addresses.size())));
+        InetSocketAddress address = addresses.get((int) (attemptCount++ % addresses.size()));
+        ChannelFuture connectFuture = connectFunction.apply(address);
+        connectFuture.addListener(result -> recordResult(address, result.cause()));
         Channel channel = connectFuture.channel();
         // Without a free file descriptor, Netty returns a placeholder channel that never closes.
         if (connectFuture.cause() == null) {
             attempts.add(channel);
             channel.closeFuture().addListener(_ -> attempts.remove(channel));
+        }
+    }
+
+    /** {@code failure} is null if TCP has connected. The {@link Connector} logs a failure of the handshake. */
+    private void recordResult(InetSocketAddress address, @Nullable Throwable failure) {
+        long nowMs = getMonotonicMs();
+        if (failure == null) {
+            nextWarningTimeMs = NO_FAILURE;
+        } else if (nextWarningTimeMs == NO_FAILURE) {
+            nextWarningTimeMs = nowMs + WARNING_DELAY_MS;
+        } else if (nowMs >= nextWarningTimeMs) {
+            nextWarningTimeMs = nowMs + WARNING_INTERVAL_MS;
+            LOG.warn(
+                    "event=peer_unreachable peer={} host={} port={} cause={}",
+                    peer,
+                    address.getHostString(),
+                    address.getPort(),
+                    UntrustedText.sanitize(failure.toString()));
         }
     }
 

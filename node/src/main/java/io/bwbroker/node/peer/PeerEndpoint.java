@@ -49,7 +49,7 @@ final class PeerEndpoint {
         this.name = name;
         this.limits = limits;
         this.listener = listener;
-        dialler = new Dialler(connector.getEventLoop(), address -> connector.dial(this, address));
+        dialler = new Dialler(name, connector.getEventLoop(), address -> connector.dial(this, address));
     }
 
     PeerName getName() {

@@ -16,7 +16,9 @@ import io.netty.channel.ChannelFuture;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -29,12 +31,17 @@ import org.jspecify.annotations.Nullable;
 public final class PeerNetwork implements AutoCloseable {
     private static final long TRUST_CHECK_INTERVAL_MS = 1_000;
 
+    /** A file system that hangs blocks one of these, and no worker. */
+    private static final Executor RELOAD_THREADS = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("certificate-reload-", 1).factory());
+
     private final Future<?> trustCheck;
     private final String domainId;
     private final NodeIdentity identity;
     private final Connector connector;
     private final GroupConnections group;
     private final NeighbourSessions neighbours;
+    private CompletableFuture<?> fileReload = CompletableFuture.completedFuture(null);
 
     /** {@code worker} runs the computations of the outgoing TLS handshakes. */
     public PeerNetwork(NodeConfig config, NodeIdentity identity, EventLoops loops, Executor worker) {
@@ -110,7 +117,9 @@ public final class PeerNetwork implements AutoCloseable {
 
     /** A certificate can expire, and a CA can leave {@code ca_file}, without any change of the directory. */
     private void closeUntrustedConnections() {
-        identity.reloadFiles();
+        if (fileReload.isDone()) {
+            fileReload = CompletableFuture.runAsync(identity::reloadFiles, RELOAD_THREADS);
+        }
         group.closeUntrustedConnections();
         neighbours.getSortedDomains().forEach(NeighbourDomain::closeUntrustedConnections);
     }

@@ -15,6 +15,7 @@ import io.bwbroker.node.http.listing.Listings;
 import io.bwbroker.node.http.transport.ApiLimits;
 import io.bwbroker.node.http.transport.ConnectionAcceptor;
 import io.bwbroker.node.http.transport.ConnectionSet;
+import io.bwbroker.node.network.LocalAddresses;
 import io.bwbroker.node.network.Transports;
 import io.bwbroker.node.peer.Neighbours;
 import io.bwbroker.node.reconcile.LocalDomain;
@@ -23,6 +24,7 @@ import io.bwbroker.node.routes.metrics.Scrape;
 import io.bwbroker.node.security.NodeIdentity;
 import io.bwbroker.raft.replica.Replica;
 import io.bwbroker.raft.storage.ReplicaStore;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
@@ -102,9 +104,11 @@ public final class ApiServer implements AutoCloseable {
     public ChannelFuture bind() {
         replica.addStatusListener(_ -> threads.stateLoop().execute(dispatcher::onStatusChanged));
         onConfigChanged();
-        ChannelFuture result = Transports.createServerBootstrap(threads.loops().edgeLoop())
-                .childHandler(new ConnectionAcceptor(edgeConnections, connections, identity::getApiServerContext))
-                .bind(config.getListenHost(), config.getLocalMember().apiPort());
+        ServerBootstrap bootstrap = Transports.createServerBootstrap(
+                        threads.loops().edgeLoop())
+                .childHandler(new ConnectionAcceptor(edgeConnections, connections, identity::getApiServerContext));
+        ChannelFuture result = LocalAddresses.resolve(config)
+                .bindAll(bootstrap, config.getLocalMember().apiPort());
         listener = result.channel();
         return result;
     }

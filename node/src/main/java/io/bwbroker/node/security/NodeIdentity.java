@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's key and certificate, and the CAs that it trusts. It is thread-safe.
  *
- * <p>Each public getter first reloads the three PEM files if one has changed, so callers request a context for every new
- * connection. While the files are invalid or inconsistent, the previous ones stay in use.
+ * <p>Only {@link #reloadFiles} accesses the three PEM files after the start, so no other method blocks. Callers request a context for
+ * every new connection.
  */
 public final class NodeIdentity {
     private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
@@ -34,7 +34,9 @@ public final class NodeIdentity {
     private List<String> fileVersions;
 
     @GuardedBy("this")
-    private TlsContexts contexts;
+    private String lastFailure = "";
+
+    private volatile TlsContexts contexts;
 
     private NodeIdentity(NodeConfig config) {
         this.config = config;
@@ -50,41 +52,36 @@ public final class NodeIdentity {
 
     /** Returns one consistent pair, so that a signature matches its certificate also during a rotation. */
     public CertifiedKey getCertifiedKey() {
-        return reloadIfChanged().getCertifiedKey();
+        return contexts.getCertifiedKey();
     }
 
     /** Returns when the CA that issued the node's certificate expires. */
     public Instant getIssuerExpiry() {
-        return reloadIfChanged().getIssuer().getNotAfter().toInstant();
+        return contexts.getIssuer().getNotAfter().toInstant();
     }
 
     /** TLS 1.2 and 1.3 without client certificates, offering h2 and http/1.1. */
     public SslContext getApiServerContext() {
-        return reloadIfChanged().getContext(Purpose.API_SERVER);
+        return contexts.getContext(Purpose.API_SERVER);
     }
 
     /** Offers h2, and accepts any node of this domain as the server. */
     public SslContext getApiClientContext() {
-        return reloadIfChanged().getContext(Purpose.API_CLIENT);
+        return contexts.getContext(Purpose.API_CLIENT);
     }
 
     /** Mutual TLS 1.3. The caller authorizes the name that {@link #authenticate} returns. */
     public SslContext getPeerServerContext() {
-        return reloadIfChanged().getContext(Purpose.PEER_SERVER);
+        return contexts.getContext(Purpose.PEER_SERVER);
     }
 
     /** Mutual TLS 1.3. The caller authorizes the name that {@link #authenticate} returns. */
     public SslContext getPeerClientContext() {
-        return reloadIfChanged().getContext(Purpose.PEER_CLIENT);
-    }
-
-    public void reloadFiles() {
-        reloadIfChanged();
+        return contexts.getContext(Purpose.PEER_CLIENT);
     }
 
     /** Trusts each domain's CAs for that domain only. The CAs in ca_file stay trusted for this node's domain. */
     public void setDirectory(Directory directory) {
-        reloadIfChanged();
         trustStore.setDirectory(directory);
     }
 
@@ -93,18 +90,24 @@ public final class NodeIdentity {
         return trustStore.authenticate(certificate);
     }
 
-    private synchronized TlsContexts reloadIfChanged() {
+    /** Loads the files if they differ from those in use, which stay while the new ones are unreadable, invalid or inconsistent. It blocks on the file system. */
+    public synchronized void reloadFiles() {
         List<String> currentVersions = readFileVersions(config);
-        if (!currentVersions.equals(fileVersions)) {
+        if (currentVersions.equals(fileVersions)) {
+            return;
+        }
+        try {
+            contexts = loadFiles(config, trustStore);
+            // A failure is retried, because a change of a file's mode or of the time alters no version.
             fileVersions = currentVersions;
-            try {
-                contexts = loadFiles(config, trustStore);
-                LOG.info("Reloaded the certificate from {}", config.certificateFile());
-            } catch (ConfigException e) {
+            lastFailure = "";
+            LOG.info("Reloaded the certificate from {}", config.certificateFile());
+        } catch (ConfigException e) {
+            if (!lastFailure.equals(e.toString())) {
+                lastFailure = e.toString();
                 LOG.warn("Keeping the previous certificate: {}", e.getMessage());
             }
         }
-        return contexts;
     }
 
     /** Changes {@code trustStore} only if all files are valid. */

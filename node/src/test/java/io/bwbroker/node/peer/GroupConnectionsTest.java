@@ -136,8 +136,8 @@ class GroupConnectionsTest extends PeerTestBase {
             peer.setDirectory(createDirectory(rotated.createDescriptor()));
         }
 
+        waitUntil(() -> assertThat(first.events).contains("-1"));
         waitForMessage(first, second);
-        assertThat(first.events).contains("-1");
     }
 
     @Test

@@ -18,6 +18,7 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
@@ -115,13 +116,33 @@ class NodeIdentityTest {
         CertifiedKey renewed = local.issueCertificate(0);
 
         Files.writeString(config.certificateFile(), renewed.getCertificatePem().substring(0, 200));
+        identity.reloadFiles();
         assertThat(identity.getCertifiedKey().getCertificatePem()).isEqualTo(oldPem);
         Files.writeString(config.certificateFile(), renewed.getCertificatePem());
+        identity.reloadFiles();
         assertThat(identity.getApiServerContext()).isSameAs(oldContext);
 
         renewed.write(config.certificateFile(), config.keyFile());
+        assertThat(identity.getApiServerContext()).as("a getter reads no file").isSameAs(oldContext);
+        identity.reloadFiles();
         assertThat(identity.getCertifiedKey().getCertificatePem()).isEqualTo(renewed.getCertificatePem());
         assertThat(identity.getApiServerContext()).isNotSameAs(oldContext);
+    }
+
+    @Test
+    void retriesAFailedReloadAlthoughNoFileVersionHasChanged() throws IOException {
+        CertifiedKey renewed = local.issueCertificate(0);
+        renewed.write(config.certificateFile(), config.keyFile());
+        byte[] key = Files.readAllBytes(config.keyFile());
+        FileTime modified = Files.getLastModifiedTime(config.keyFile());
+        Files.setLastModifiedTime(Files.write(config.keyFile(), new byte[key.length]), modified);
+        identity.reloadFiles();
+        assertThat(identity.getCertifiedKey().getCertificatePem()).isNotEqualTo(renewed.getCertificatePem());
+
+        Files.setLastModifiedTime(Files.write(config.keyFile(), key), modified);
+        identity.reloadFiles();
+
+        assertThat(identity.getCertifiedKey().getCertificatePem()).isEqualTo(renewed.getCertificatePem());
     }
 
     @Test
@@ -131,6 +152,7 @@ class NodeIdentityTest {
         String pem = signer.getCertificatePem();
 
         local.issueCertificate(0).write(config.certificateFile(), config.keyFile());
+        identity.reloadFiles();
 
         assertThat(identity.getCertifiedKey().getCertificatePem()).isNotEqualTo(pem);
         assertThat(Signatures.verify(local.createDescriptor(), pem, data, signer.sign(data)))

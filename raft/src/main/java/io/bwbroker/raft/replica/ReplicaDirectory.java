@@ -121,10 +121,17 @@ public final class ReplicaDirectory implements AutoCloseable {
         }
     }
 
-    /** @throws IllegalStateException if another process uses {@code dataDirectory} */
+    /**
+     * Only reads {@code dataDirectory}, which may be on a read-only file system.
+     *
+     * @throws IllegalStateException if a node uses it
+     */
     public static void copyState(Path dataDirectory, Path targetDirectory) throws IOException {
         try (Closer resources = Closer.create()) {
-            acquireLock(dataDirectory, resources);
+            Path lockFile = dataDirectory.resolve(LOCK_FILE);
+            if (Files.exists(lockFile)) {
+                lockChannel(dataDirectory, resources.register(FileChannel.open(lockFile)), /* shared= */ true);
+            }
             for (Path part : STATE_DIRECTORIES.stream()
                     .map(dataDirectory::resolve)
                     .filter(Files::exists)
@@ -181,7 +188,11 @@ public final class ReplicaDirectory implements AutoCloseable {
         DurableFiles.createDirectories(dataDirectory);
         FileChannel lockChannel = resources.register(FileChannel.open(
                 dataDirectory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
-        if (lockChannel.tryLock() == null) {
+        lockChannel(dataDirectory, lockChannel, /* shared= */ false);
+    }
+
+    private static void lockChannel(Path dataDirectory, FileChannel channel, boolean shared) throws IOException {
+        if (channel.tryLock(0, Long.MAX_VALUE, shared) == null) {
             throw new IllegalStateException("data directory " + dataDirectory + " is in use by another process");
         }
     }
