@@ -185,7 +185,7 @@ class Cluster:
                 self.run_command("cluster", "down")
         missing_registrations = self._list_missing_registrations()
         assert not missing_registrations, f"NodeFeature lacks {missing_registrations}; see {self.work_directory}"
-        if not self.keep_directory:
+        if not self.keep_directory and os.environ.get("BWBROKER_KEEP_CLUSTERS") != "true":
             shutil.rmtree(self.work_directory)
 
     def _list_missing_registrations(self) -> set[bytes]:

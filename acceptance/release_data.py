@@ -6,7 +6,6 @@ Its nodes' clocks always start at a fixed time in the past, and its CAs never ex
 import fcntl
 import os
 import subprocess
-import tempfile
 import time
 from pathlib import Path
 
@@ -21,6 +20,8 @@ CREATION_TIME_S = parse_time("2026-01-05T12:00:00Z")
 # The stored directory names the addresses. No other test uses these hosts.
 HOSTS = "127.92.0.1,127.92.0.2,127.92.0.3"
 PORTS = range(24900, 24910)
+# The addresses belong to the whole machine, so the path does not follow TMPDIR.
+LOCK_FILE = Path("/tmp/bwbroker-release-data.lock")
 
 TOPOLOGY = Topology(
     [
@@ -55,7 +56,7 @@ class ReleaseCluster(Cluster):
         self.ports = PORTS
         self.clock_offset_s = time_s - int(time.time())
         self._launcher = launcher
-        lock = self.resources.enter_context((Path(tempfile.gettempdir()) / "bwbroker-release-data.lock").open("a"))
+        lock = self.resources.enter_context(LOCK_FILE.open("a"))
         fcntl.flock(lock, fcntl.LOCK_EX)
 
     def run_command(self, *arguments: object) -> subprocess.CompletedProcess[str]:

@@ -27,12 +27,12 @@ def list_test_cases(test: Test) -> Iterator[unittest.TestCase]:
             yield from list_test_cases(child)
 
 
-def split_by_cluster(test: Test) -> list[unittest.TestSuite]:
-    """Returns one suite for each fault test, which take longest and so come first, and one for each other class."""
-    suites: dict[object, unittest.TestSuite] = defaultdict(unittest.TestSuite)
+def split_by_cluster(test: Test) -> dict[str, unittest.TestSuite]:
+    """Returns a named suite for each fault test, which take longest and so come first, and for each other class."""
+    suites: dict[str, unittest.TestSuite] = defaultdict(unittest.TestSuite)
     for case in sorted(list_test_cases(test), key=lambda case: not isinstance(case, FaultTestCase)):
-        suites[case.id() if isinstance(case, FaultTestCase) else type(case)].addTest(case)
-    return list(suites.values())
+        suites[case.id() if isinstance(case, FaultTestCase) else case.id().rpartition(".")[0]].addTest(case)
+    return suites
 
 
 def run_suite(test: Test) -> Counter[str]:
@@ -75,7 +75,7 @@ class Runner(unittest.TextTestRunner):
         return unittest.TestResult()
 
     def _run_concurrently(self, test: Test) -> None:
-        _suites[:] = split_by_cluster(test)
+        _suites[:] = split_by_cluster(test).values()
         executor = ProcessPoolExecutor(self._job_count, multiprocessing.get_context("fork"))
         try:
             futures = [executor.submit(run_suite_with_buffered_output, index) for index in range(len(_suites))]

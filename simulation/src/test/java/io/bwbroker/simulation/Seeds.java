@@ -2,7 +2,7 @@ package io.bwbroker.simulation;
 
 import java.util.stream.LongStream;
 
-/** Adds seeds that differ from commit to commit to the fixed seeds of a random test. */
+/** Adds the seeds of {@code scripts/explore-seeds} to the fixed seeds of a random test. */
 public final class Seeds {
     private static final int EXTRA_SEED_COUNT = 8;
 

@@ -13,19 +13,20 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** The scenarios run concurrently only if JUnit's parallel execution is enabled, as in {@code .ci/run}. */
 @Tag("chaos")
-@Execution(ExecutionMode.CONCURRENT)
 class ChaosIT {
     private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
     private static final String PRESET = CORE_COUNT >= 8 ? "medium" : "small";
     private static final int FULL_SCALE_CORE_COUNT = 32;
     private static final long FULL_SCALE_MEMORY_BYTES = 48L << 30;
+
+    /** Prints the arguments of {@link #keepsPromises}, each of which is a job of {@code .ci/run}. */
+    public static void main(String[] arguments) {
+        listScenarios().forEach(System.out::println);
+    }
 
     static Stream<String> listScenarios() {
         return Scenario.ALL.stream().map(Scenario::name).filter(name -> !name.equals("last-capacity"));

@@ -16,7 +16,7 @@ import java.util.List;
 
 /**
  * Real node processes on free ports, for integration tests. The directory, with the logs, is kept if the start fails
- * or the system property {@code bwbroker.keepClusters} is true.
+ * or the environment variable {@code BWBROKER_KEEP_CLUSTERS} is true.
  */
 public final class TestCluster implements AutoCloseable {
     private static final Duration LEADER_TIMEOUT = Duration.ofMinutes(2);
@@ -25,7 +25,7 @@ public final class TestCluster implements AutoCloseable {
 
     private TestCluster(Federation federation) throws IOException {
         temporaryCluster = new TemporaryCluster(federation);
-        if (Boolean.getBoolean("bwbroker.keepClusters")) {
+        if (Boolean.parseBoolean(System.getenv("BWBROKER_KEEP_CLUSTERS"))) {
             temporaryCluster.keepFiles();
         }
     }

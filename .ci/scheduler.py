@@ -1,0 +1,185 @@
+"""Runs jobs concurrently: each on cores of its own, or in the background on the time that those leave idle."""
+
+import math
+import os
+import signal
+import time
+import traceback
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from enum import StrEnum
+from pathlib import Path
+
+from supervisor import supervise_command
+
+BACKGROUND = 0
+SKIPPED_EXIT_CODE = 77
+# With fewer cores, one job runs at a time.
+MIN_CORE_COUNT_FOR_BACKGROUND = 8
+CORES_PER_BACKGROUND_JOB = 6
+DIRECTORY_PLACEHOLDER = "{directory}"
+
+
+@dataclass(frozen=True)
+class Job:
+    """`name` is STAGE or STAGE/PART. The job's own directory replaces DIRECTORY_PLACEHOLDER in `command`."""
+
+    name: str
+    command: list[str]
+    core_count: int = BACKGROUND
+    environment: dict[str, str] = field(default_factory=dict)
+    working_directory: str = "."
+    # The names of the jobs that must have passed.
+    prerequisites: tuple[str, ...] = ()
+    # Jobs with the same lock run one at a time.
+    lock: str | None = None
+    # Selects the jobs that must have ended, if they run at all.
+    starts_after: Callable[["Job"], bool] = lambda _: False
+
+    @property
+    def stage(self) -> str:
+        return self.name.partition("/")[0]
+
+
+class Status(StrEnum):
+    PASSED = "passed"
+    FAILED = "FAILED"
+    SKIPPED = "SKIPPED"
+
+
+@dataclass
+class Run:
+    """One execution of a job. `directory` is its TMPDIR. Times count from the creation of the scheduler."""
+
+    job: Job
+    directory: Path
+    cores: list[int]
+    start_s: float
+    duration_s: float = 0
+    cpu_s: float = 0
+    status: Status = Status.FAILED
+
+    @property
+    def log_file(self) -> Path:
+        return self.directory.with_suffix(".log")
+
+
+class Scheduler:
+    def __init__(self, work_directory: Path, durations_s: dict[str, float], on_end: Callable[[Run], None]) -> None:
+        """`durations_s` has the expected durations. `on_end` may change the status of its argument."""
+        self.ended_runs: dict[str, Run] = {}
+        self._work_directory = work_directory
+        self._durations_s = durations_s
+        self._on_end = on_end
+        self._free_cores = sorted(os.sched_getaffinity(0))
+        self._core_count = len(self._free_cores)
+        self._waiting_jobs: list[Job] = []
+        self._runs_by_pid: dict[int, Run] = {}
+        self._start_time = time.monotonic()
+
+    def add_jobs(self, jobs: list[Job]) -> None:
+        """Wide jobs start first, so that narrow ones fill the gaps, and among them the longest or an unmeasured one."""
+        self._waiting_jobs += jobs
+        self._waiting_jobs = sorted(self._waiting_jobs, key=lambda job: (-job.core_count, -self._estimate_time_s(job)))
+
+    def run_jobs(self, last_job_name: str | None = None) -> None:
+        """Returns when the job `last_job_name` has ended, or else all of them."""
+        while last_job_name not in self.ended_runs and (self._waiting_jobs or self._runs_by_pid):
+            ended_count = len(self.ended_runs)
+            self._start_ready_jobs()
+            if self._runs_by_pid:
+                self._wait_for_job()
+            elif len(self.ended_runs) == ended_count:
+                raise RuntimeError(f"the jobs {[job.name for job in self._waiting_jobs]} can never start")
+
+    def terminate_jobs(self) -> None:
+        for pid in self._runs_by_pid:
+            os.kill(pid, signal.SIGTERM)
+        for pid in self._runs_by_pid:
+            os.waitpid(pid, 0)
+
+    def get_time_s(self) -> float:
+        return time.monotonic() - self._start_time
+
+    def _estimate_time_s(self, job: Job) -> float:
+        """Includes the jobs that cannot run beside `job`."""
+        jobs = [other for other in self._waiting_jobs if other.lock == job.lock] if job.lock else [job]
+        return sum(self._durations_s.get(other.name, math.inf) for other in jobs)
+
+    def _is_ready(self, job: Job, running_jobs: list[Job]) -> bool:
+        return (
+            all(name in self.ended_runs for name in job.prerequisites)
+            and not any(job.starts_after(other) for other in self._waiting_jobs + running_jobs if other is not job)
+            and not any(job.lock and other.lock == job.lock for other in running_jobs)
+        )
+
+    def _start_ready_jobs(self) -> None:
+        is_queue_blocked = False
+        for job in list(self._waiting_jobs):
+            running_jobs = [run.job for run in self._runs_by_pid.values()]
+            if not self._is_ready(job, running_jobs):
+                continue
+            core_count = self._count_cores(job)
+            if unmet := [name for name in job.prerequisites if self.ended_runs[name].status != Status.PASSED]:
+                run = self._create_run(job, [])
+                run.status = self.ended_runs[unmet[0]].status
+                run.log_file.write_text(f"The job did not start, because {unmet[0]} has not passed.\n")
+                self._record_end(run)
+            elif core_count == BACKGROUND:
+                background_count = sum(other.core_count == BACKGROUND for other in running_jobs)
+                if background_count < self._core_count // CORES_PER_BACKGROUND_JOB:
+                    self._start_job(job, [])
+            elif is_queue_blocked or core_count > len(self._free_cores):
+                # Narrower jobs would keep taking the cores that this one waits for.
+                is_queue_blocked = True
+            else:
+                cores, self._free_cores = self._free_cores[:core_count], self._free_cores[core_count:]
+                self._start_job(job, cores)
+
+    def _count_cores(self, job: Job) -> int:
+        if self._core_count < MIN_CORE_COUNT_FOR_BACKGROUND:
+            return self._core_count
+        return min(job.core_count, self._core_count)
+
+    def _create_run(self, job: Job, cores: list[int]) -> Run:
+        self._waiting_jobs.remove(job)
+        # The name is short, because Chromium creates a Unix socket below TMPDIR.
+        directory = self._work_directory / str(len(self.ended_runs) + len(self._runs_by_pid))
+        directory.mkdir()
+        return Run(job, directory, cores, self.get_time_s())
+
+    def _start_job(self, job: Job, cores: list[int]) -> None:
+        run = self._create_run(job, cores)
+        if pid := os.fork():
+            self._runs_by_pid[pid] = run
+            return
+        try:
+            log_descriptor = os.open(run.log_file, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+            os.dup2(log_descriptor, 1)
+            os.dup2(log_descriptor, 2)
+            os.chdir(job.working_directory)
+            if cores:
+                os.sched_setaffinity(0, cores)
+            supervise_command(
+                [argument.replace(DIRECTORY_PLACEHOLDER, str(run.directory)) for argument in job.command],
+                os.environ | {"TMPDIR": str(run.directory)} | job.environment,
+                is_background=not cores,
+            )
+        except BaseException:
+            traceback.print_exc()
+        finally:
+            os._exit(1)
+
+    def _wait_for_job(self) -> None:
+        pid, wait_status, usage = os.wait4(-1, 0)
+        run = self._runs_by_pid.pop(pid)
+        self._free_cores = sorted(self._free_cores + run.cores)
+        run.duration_s = self.get_time_s() - run.start_s
+        run.cpu_s = usage.ru_utime + usage.ru_stime
+        statuses = {0: Status.PASSED, SKIPPED_EXIT_CODE: Status.SKIPPED}
+        run.status = statuses.get(os.waitstatus_to_exitcode(wait_status), Status.FAILED)
+        self._record_end(run)
+
+    def _record_end(self, run: Run) -> None:
+        self.ended_runs[run.job.name] = run
+        self._on_end(run)
