@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ProcessorLoadTest {
@@ -33,7 +34,32 @@ class ProcessorLoadTest {
                 Files.createDirectories(directory.resolve("self")).resolve("stat"),
                 "7 (a) b) S 1 7 7 0 -1 4194304 90 0 0 0 %d %d 0 0 20 0\n"
                         .formatted(ownTicks / 2, ownTicks - ownTicks / 2));
+        Files.writeString(directory.resolve("self/status"), "Cpus_allowed:\tff\n");
         return load.measurePercent();
+    }
+
+    /** Of the four cores, 0 runs ordinary processes, 1 runs processes with a positive nice value, and 2 and 33 idle. */
+    @ParameterizedTest
+    @CsvSource({"'2,00000007', 0, 25", "'2,00000007', 5, 50", "'2,00000001', 0, 50", "1, 0, 100", "6, 0, 0", "6, 5, 50"
+    })
+    void countsOnlyProcessesThatCompeteForTheAllowedCores(String mask, int niceValue, int expectedPercent)
+            throws IOException {
+        Path self = Files.createDirectory(directory.resolve("self"));
+        Files.writeString(self.resolve("status"), "Name:\ta\nCpus_allowed:\t" + mask + "\nCpus_allowed_list:\t0\n");
+        Files.writeString(self.resolve("stat"), "7 (a) S 1 7 7 0 -1 4194304 90 0 0 0 0 0 0 0 20 " + niceValue + "\n");
+        for (timeMs = 1000; timeMs <= 100_000; timeMs *= 100) {
+            Files.writeString(directory.resolve("stat"), """
+                    cpu  %1$d %1$d 0 %2$d 0 0 0 0 0 0
+                    cpu0 %1$d 0 0 0 0 0 0 0 0 0
+                    cpu1 0 %1$d 0 0 0 0 0 0 0 0
+                    cpu2 0 0 0 %1$d 0 0 0 0 0 0
+                    cpu33 0 0 0 %1$d 0 0 0 0 0 0
+                    intr 0
+                    """.formatted(timeMs, 2 * timeMs));
+            load.measurePercent();
+        }
+
+        assertThat(load.measurePercent()).isBetween(expectedPercent - 1, expectedPercent);
     }
 
     @Test
