@@ -170,18 +170,11 @@ public final class ClusterCommand {
 
     @Command(name = "compile", description = "Creates the native image with which a large federation needs less CPU.")
     static final class Compile implements Callable<Integer> {
-        @Option(names = "--if-quick", description = "Does nothing on fewer than 16 cores, and only warns of a failure.")
-        private boolean isOptional;
-
         @Override
         public Integer call() throws IOException, InterruptedException {
             Installation installation = Installation.locateCurrent();
-            if (isOptional) {
-                NodePreparation.provideImage(installation);
-            } else {
-                new ImageCompiler(installation).compileImage();
-                System.out.println(NodeImage.getExecutable(installation));
-            }
+            new ImageCompiler(installation).compileImage();
+            System.out.println(NodeImage.getExecutable(installation));
             return 0;
         }
     }

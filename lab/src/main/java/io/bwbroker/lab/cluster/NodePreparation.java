@@ -27,7 +27,7 @@ public final class NodePreparation {
     }
 
     /** Returns whether the image exists afterwards. */
-    static boolean provideImage(Installation installation) throws InterruptedException {
+    private static boolean provideImage(Installation installation) throws InterruptedException {
         ImageCompiler compiler = new ImageCompiler(installation);
         if (compiler.shouldRunAutomatically()) {
             try {

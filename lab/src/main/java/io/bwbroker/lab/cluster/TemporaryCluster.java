@@ -12,21 +12,24 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** A cluster on free ports in a temporary directory. Closing it, or the exit of this JVM, removes both. */
+/** A cluster in a temporary directory. Closing it, or the exit of this JVM, removes both. */
 public final class TemporaryCluster implements AutoCloseable {
     private final Path directory;
     private final LocalCluster cluster;
     private boolean keepsFiles;
     private boolean isClosed;
 
-    /** Writes the cluster and starts nothing. */
+    /** Writes the cluster, on free ports, and starts nothing. */
     public TemporaryCluster(Federation federation) throws IOException {
+        this(federation, MachineResources.findFreeBasePort(federation));
+    }
+
+    public TemporaryCluster(Federation federation, int basePort) throws IOException {
         directory = Files.createTempDirectory("bwbroker-");
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
         // The shutdown hook must not delete the directory while it is being written.
         synchronized (this) {
-            cluster = LocalCluster.create(
-                    directory, federation, Placement.createLocal(MachineResources.findFreeBasePort(federation)));
+            cluster = LocalCluster.create(directory, federation, Placement.createLocal(basePort));
         }
     }
 

@@ -10,6 +10,7 @@ import io.bwbroker.lab.topology.Preset;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -22,6 +23,12 @@ public final class DemoCommand implements Callable<Integer> {
     @Option(names = "--console", description = "Stay up afterwards, with the web console open.")
     private boolean consoleEnabled;
 
+    @Option(
+            names = "--base-port",
+            paramLabel = "N",
+            description = "The first port; each node takes two (default: any free ports).")
+    private @Nullable Integer basePort;
+
     @Spec
     private CommandSpec spec = CommandSpec.create();
 
@@ -30,7 +37,8 @@ public final class DemoCommand implements Callable<Integer> {
         PrintWriter output = spec.commandLine().getOut();
         Federation federation = Preset.SMALL.generateFederation();
         boolean isSuccess;
-        try (TemporaryCluster cluster = new TemporaryCluster(federation)) {
+        try (TemporaryCluster cluster =
+                basePort == null ? new TemporaryCluster(federation) : new TemporaryCluster(federation, basePort)) {
             try {
                 isSuccess = new Demo(federation, cluster.getCluster(), output).runSteps();
             } catch (IOException | RuntimeException failure) {

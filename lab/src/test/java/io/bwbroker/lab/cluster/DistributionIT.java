@@ -3,10 +3,13 @@ package io.bwbroker.lab.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.cli.support.nodes.Installation;
+import io.bwbroker.cli.support.nodes.MachineResources;
 import io.bwbroker.cli.support.nodes.NodeJvm;
 import io.bwbroker.cli.support.nodes.NodeProcesses;
 import io.bwbroker.lab.load.CommandResult;
+import io.bwbroker.lab.topology.Preset;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -79,6 +82,19 @@ class DistributionIT {
         assertThat(demo.waitFor(Duration.ofMinutes(2))).isTrue();
         assertThat(nodes).isNotEmpty().noneMatch(NodeProcesses::isRunning);
         assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void demoListensFromItsBasePort() throws Exception {
+        int basePort = MachineResources.findFreeBasePort(Preset.SMALL.generateFederation());
+        ProcessBuilder demo = CommandResult.createBwbrokerProcess("demo", "--base-port", String.valueOf(basePort));
+        demo.environment().put("BWBROKER_OPTS", "-Djava.io.tmpdir=" + directory);
+        try (var _ = new ServerSocket(basePort)) {
+            CommandResult result = CommandResult.runProcess(demo);
+
+            assertThat(result.exitCode()).isEqualTo(2);
+            assertThat(result.stderr()).contains("cannot listen on port " + basePort, "--base-port");
+        }
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.bwbroker.cli.support.CommandException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -48,9 +49,23 @@ class NodeImageTest {
                 .startsWith(executable.toString())
                 .endsWith("node.json");
 
-        Files.writeString(jar, "changed");
+        FileTime modificationTime = Files.getLastModifiedTime(jar);
+        Files.writeString(jar, "new");
+        Files.setLastModifiedTime(jar, modificationTime);
 
         assertThat(selectImage()).isEmpty();
+    }
+
+    @Test
+    void selectsTheImageOfAMovedInstallationWithNewTimestamps(@TempDir Path otherDirectory) throws IOException {
+        Path jar = Files.writeString(Files.createDirectory(home.resolve("lib")).resolve("node.jar"), "content");
+        Path executable = home.relativize(createExecutable());
+
+        Files.setLastModifiedTime(jar, FileTime.fromMillis(0));
+        home = Files.move(home, otherDirectory.resolve("moved"));
+
+        assertThat(selectImage().orElseThrow().createCommand(Path.of("node.json")))
+                .startsWith(home.resolve(executable).toString());
     }
 
     private Path createExecutable() throws IOException {
