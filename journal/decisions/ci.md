@@ -1,0 +1,1 @@
+# CI as one queue of jobs on pinned cores
