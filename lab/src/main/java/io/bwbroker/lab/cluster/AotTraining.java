@@ -55,6 +55,9 @@ final class AotTraining {
     /** Above the recording JVM's compile threshold, so that both HTTP versions and forwarding count as hot code. */
     private static final int DIRECT_SETUP_COUNT = 600;
 
+    /** The setups are nearly sequential, so on a busy machine the default pacing would stretch them over minutes. */
+    private static final String PACING_LIMIT_FLAG = "-Dbwbroker.maxEntryIntervalMs=1";
+
     private static final int MAX_ELECTION_COUNT = 20;
     private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
 
@@ -84,16 +87,28 @@ final class AotTraining {
         Files.createDirectories(installation.getCacheDirectory());
         Path partialFile = Path.of(cacheFile + "." + ProcessHandle.current().pid());
         try (TemporaryCluster temporary = new TemporaryCluster(TopologyFile.parse("training.yaml", TOPOLOGY))) {
-            new AotTraining(temporary.getCluster()).recordClasses(NodeJvm.createRecording(installation, partialFile));
+            new AotTraining(temporary.getCluster())
+                    .recordClasses(NodeJvm.createRecording(installation, partialFile), new NodeJvm(installation));
             Files.move(partialFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(partialFile);
         }
     }
 
-    private void recordClasses(NodeJvm recordingJvm) throws IOException, InterruptedException {
-        ProcessHandle process =
-                cluster.startNode(cluster.getDirectory().describeNode(domain.id(), recorder.id(), recordingJvm, null));
+    private ProcessHandle startNode(Domain nodeDomain, Node node, NodeJvm jvm) throws IOException {
+        return cluster.startNode(
+                cluster.getDirectory().describeNode(nodeDomain.id(), node.id(), jvm.withFlag(PACING_LIMIT_FLAG), null));
+    }
+
+    private void recordClasses(NodeJvm recordingJvm, NodeJvm otherJvm) throws IOException, InterruptedException {
+        ProcessHandle process = startNode(domain, recorder, recordingJvm);
+        for (Domain otherDomain : cluster.getManifest().domains()) {
+            for (Node node : otherDomain.nodes()) {
+                if (!node.equals(recorder)) {
+                    startNode(otherDomain, node, otherJvm);
+                }
+            }
+        }
         cluster.startAll();
         Set<Role> remainingRoles = EnumSet.allOf(Role.class);
         for (int electionCount = 0; electionCount < MAX_ELECTION_COUNT; electionCount++) {

@@ -88,6 +88,12 @@ public final class NodeJvm {
                         "-XX:Tier3CompileThreshold=20000"));
     }
 
+    public NodeJvm withFlag(String flag) {
+        List<String> flags = new ArrayList<>(extraFlags);
+        flags.add(flag);
+        return new NodeJvm(installation, flags);
+    }
+
     /** Prints the flags of {@code bwbroker node}. The build stores them in {@code lib/node.options}. */
     public static void main(String[] arguments) {
         COMMON_FLAGS.forEach(System.out::println);
