@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.bwbroker</groupId>
   <artifactId>bwbroker-parent</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>bwbroker</name>
   <description>End-to-end bandwidth reservation across independently run networks.</description>

@@ -33,12 +33,15 @@ class RollingUpgradeTest(FaultTestCase):
         self.cluster.wait_until_ready()
         self.workload.wait_for_confirmations(40)
 
+    def check_command(self, *arguments: object) -> None:
+        result = self.cluster.run_command(*arguments)
+        self.assertEqual(result.returncode, 0, result.stdout)
+
     def assert_consistent_records(self) -> None:
         self.cluster.keep_directory = True
         self.assertEqual(find_disruption_violations(self.cluster.record, self.workload.complete_feeds())[:5], [])
         for command in ("audit", "reconcile"):
-            result = self.cluster.run_command(command)
-            self.assertEqual(result.returncode, 0, result.stdout)
+            self.check_command(command)
         self.cluster.keep_directory = False
 
     def test_leaders_last_and_carriers_in_turn(self) -> None:
@@ -57,6 +60,54 @@ class RollingUpgradeTest(FaultTestCase):
             self.workload.wait_for_confirmations(200)
             self.upgrade_nodes(self.cluster.nodes, SIGKILL)
         self.assert_consistent_records()
+
+    def truncate_log(self, domain_id: str) -> None:
+        """The log of a restored domain begins after its store, so a node with an empty disk must copy a peer's store."""
+        backup_file = self.cluster.work_directory / "domain.backup"
+        with mock.patch("acceptance.cluster.LAUNCHER", os.environ["OLD_LAUNCHER"]):
+            self.check_command("carrier", "backup", backup_file, "--domain", domain_id)
+            signal_nodes(self.cluster.list_nodes(domain_id), SIGTERM)
+            self.check_command("carrier", "restore", backup_file, "--replace-data", "--domain", domain_id)
+            self.cluster.start_nodes()
+            self.check_command("carrier", "resume", "--domain", domain_id)
+
+    def test_followers_with_empty_disks_copy_a_store_across_releases(self) -> None:
+        self.truncate_log("a")
+        with self.run_workload():
+            nodes = self.cluster.list_nodes("a")
+            leader_index = nodes.index(self.cluster.find_leader("a"))
+            # An importer first asks the member after the leader.
+            leader, upgraded, outdated = nodes[leader_index:] + nodes[:leader_index]
+            for node, start_node in ((upgraded, self.cluster.start_nodes), (outdated, outdated.start_process)):
+                signal_nodes([node], SIGKILL)
+                node.replace_data(None)
+                start_node()
+                self.cluster.wait_until_ready()
+                self.workload.wait_for_confirmations(40)
+            self.assertEqual(["version" in node.get_status() for node in (upgraded, outdated)], [True, False])
+            log_text = (self.cluster.work_directory / f"{outdated.id}.log").read_text()
+            self.assertIn(f"Imported the store of member {leader_index}", log_text)
+            self.upgrade_nodes([outdated])
+            self.upgrade_nodes([leader])
+        self.assert_consistent_records()
+
+    def test_previous_release_refuses_upgraded_data(self) -> None:
+        (node, *_) = self.cluster.list_followers("a")
+        signal_nodes(self.cluster.list_nodes("a"), SIGTERM)
+        self.cluster.start_nodes()
+        backup_file = self.cluster.work_directory / "upgraded.backup"
+        self.check_command("carrier", "backup", backup_file, "--domain", "a")
+        signal_nodes(self.cluster.list_nodes("a"), SIGTERM)
+
+        with mock.patch("acceptance.cluster.LAUNCHER", os.environ["OLD_LAUNCHER"]):
+            for result in (
+                run_command("node", "--config", node.command[-1]),
+                self.cluster.run_command("carrier", "restore", backup_file, "--replace-data", "--domain", "a"),
+            ):
+                self.assertNotEqual(result.returncode, 0, result.stdout)
+                self.assertIn("formatVersion=5", result.stdout)
+        self.cluster.start_nodes()
+        self.cluster.wait_until_ready()
 
     def test_old_follower_of_a_new_leader_stops_until_it_is_upgraded(self) -> None:
         with self.run_workload():

@@ -1,10 +1,13 @@
 """Reservations across domains of 1, 2, 3, 4, 5 and 7 nodes, from quote to release, and their listings."""
 
+import json
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
+from xml.etree import ElementTree
 
 from acceptance.case import ClusterTestCase, create_request_id
+from acceptance.cluster import LAUNCHER, run_command
 from acceptance.times import format_time, parse_time, wait_until
 from acceptance.topologies import CHAIN, CHAIN_PATH
 
@@ -58,6 +61,16 @@ class LifecycleTest(ClusterTestCase):
         self.assertIn("bwbroker_holds", response.text)
         for line in response.text.splitlines():
             self.assertRegex(line, re.compile(r"^(# (HELP|TYPE) .+|\w+(\{.*\})? [-+.\dEe]+)$"))
+
+    def test_command_status_and_metric_show_one_release_number(self):
+        number = ElementTree.parse(LAUNCHER.with_name("pom.xml")).findtext("{*}version")
+        self.assertRegex(number, r"^\d+\.\d+\.\d+$")
+        self.assertEqual(run_command("--version").stdout, f"bwbroker {number}\n")
+        rows = json.loads(self.cluster.run_command("cluster", "status", "--json").stdout)["nodes"]
+        self.assertEqual({row["version"] for row in rows}, {number})
+        self.assertEqual(self.origin.send_request("GET", "/v1/status", None).body["version"], number)
+        metrics = self.origin.send_request("GET", "/metrics", None).text
+        self.assertIn(f'bwbroker_build_info{{version="{number}"}} 1', metrics)
 
     def test_intervals_are_half_open(self):
         self.assert_confirmed(mbps=10_000)

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.bwbroker</groupId>
     <artifactId>bwbroker-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>bwbroker-core</artifactId>
   <description>The broker state machine, without I/O, threads or clocks.</description>

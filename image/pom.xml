@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.bwbroker</groupId>
     <artifactId>bwbroker-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>bwbroker-image</artifactId>
   <description>Compiles a node to a native image, whose code all nodes of a machine share. See journal/decisions/native-image.md.</description>

@@ -1514,6 +1514,7 @@ components:
         leader: {type: [string, "null"], description: "The leader's node ID."}
         ready: {type: boolean, description: "The node leads, or has caught up with the leader."}
         term: {type: integer, format: int64}
+        version: {type: string, description: "The node's release, such as 0.5.0. Earlier releases omit it."}
     Directory:
       type: object
       additionalProperties: true

@@ -17,6 +17,7 @@ import io.bwbroker.cli.console.ConsoleCommand;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.node.config.ProductVersion;
 import io.bwbroker.node.json.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -152,7 +153,7 @@ public final class Main {
     static final class VersionProvider implements CommandLine.IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {"bwbroker " + Main.class.getPackage().getImplementationVersion()};
+            return new String[] {"bwbroker " + ProductVersion.NUMBER};
         }
     }
 }

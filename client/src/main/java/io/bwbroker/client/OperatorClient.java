@@ -26,12 +26,14 @@ import org.jspecify.annotations.Nullable;
 
 /** An operator's client for one domain. It retries and fails as {@link BrokerClient} does. Thread-safe. */
 public final class OperatorClient implements AutoCloseable {
+    /** {@code version} is null before release 0.5.0. */
     public record NodeStatus(
             String node,
             String domain,
             String role,
             @Nullable String leader,
-            boolean ready) {}
+            boolean ready,
+            @Nullable String version) {}
 
     public record LinkLoad(String id, long capacityMbps, long peakCommittedMbps, long peakTotalMbps) {}
 

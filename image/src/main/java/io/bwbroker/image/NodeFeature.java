@@ -88,6 +88,7 @@ public final class NodeFeature implements Feature {
         }
 
         RuntimeResourceAccess.addResource(getClass().getModule(), "openapi.yaml");
+        RuntimeResourceAccess.addResource(getClass().getModule(), "version.txt");
         RuntimeResourceAccess.addResource(getClass().getModule(), "simplelogger.properties");
         // The first lookup of a host name reads the list of resolver providers, which is empty.
         RuntimeResourceAccess.addResource(

@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "status",
         description =
-                "Shows the role of every node. Exits 1 unless every domain has a ready leader and admits reservations.")
+                "Shows the role and the release of every node. Exits 1 unless every domain has a ready leader and admits reservations.")
 final class StatusCommand extends ClusterCommand.DirectoryCommand {
     @Option(names = "--json", description = "Prints JSON.")
     private boolean printsJson;
@@ -38,7 +38,8 @@ final class StatusCommand extends ClusterCommand.DirectoryCommand {
             String role,
             boolean ready,
             @Nullable Long pid,
-            String url) {}
+            String url,
+            @Nullable String version) {}
 
     @Override
     public Integer call() throws IOException {
@@ -96,12 +97,14 @@ final class StatusCommand extends ClusterCommand.DirectoryCommand {
                 status.map(NodeStatus::role).orElse(process == null ? "down" : "unresponsive"),
                 status.map(NodeStatus::ready).orElse(false),
                 process == null ? null : process.pid(),
-                node.url());
+                node.url(),
+                status.map(NodeStatus::version).orElse(null));
     }
 
     private static void printTable(List<Row> rows) {
-        TextTable table = new TextTable("node", "role", "ready", "pid", "url");
-        rows.forEach(row -> table.addRow(row.node(), row.role(), row.ready() ? "yes" : "no", row.pid(), row.url()));
+        TextTable table = new TextTable("node", "role", "ready", "pid", "url", "version");
+        rows.forEach(row ->
+                table.addRow(row.node(), row.role(), row.ready() ? "yes" : "no", row.pid(), row.url(), row.version()));
         PrintWriter output = new PrintWriter(System.out, true, System.out.charset());
         table.print(output, "");
         output.flush();

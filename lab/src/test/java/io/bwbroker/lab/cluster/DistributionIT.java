@@ -8,6 +8,7 @@ import io.bwbroker.cli.support.nodes.NodeJvm;
 import io.bwbroker.cli.support.nodes.NodeProcesses;
 import io.bwbroker.lab.load.CommandResult;
 import io.bwbroker.lab.topology.Preset;
+import io.bwbroker.node.config.ProductVersion;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -114,7 +115,7 @@ class DistributionIT {
                 .put("PATH", programs + ":" + System.getProperty("java.home") + "/bin:" + System.getenv("PATH"));
         launcher.environment().put("JAVA_HOME", createOldJavaHome().toString());
 
-        assertThat(runSuccessfully(launcher)).matches("bwbroker \\d.*\n");
+        assertThat(runSuccessfully(launcher)).isEqualTo("bwbroker " + ProductVersion.NUMBER + "\n");
 
         Files.writeString(directory.resolve("pom.xml"), "\n", StandardOpenOption.APPEND);
         CommandResult result = CommandResult.runProcess(launcher);

@@ -8,6 +8,7 @@ import com.google.common.io.Resources;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.config.NodeConfig.Member;
+import io.bwbroker.node.config.ProductVersion;
 import io.bwbroker.node.documents.ConfigDocuments;
 import io.bwbroker.node.http.ApiCall;
 import io.bwbroker.node.http.Route;
@@ -132,6 +133,7 @@ public final class NodeRoutes {
                             : config.members().get(status.leaderIndex()).id());
             json.writeBooleanField("ready", status.ready());
             json.writeNumberField("term", status.term());
+            json.writeStringField("version", ProductVersion.NUMBER);
         });
     }
 

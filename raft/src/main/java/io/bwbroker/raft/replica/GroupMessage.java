@@ -29,8 +29,13 @@ sealed interface GroupMessage {
 
     record Response(int correlationId, ApiMessage data) implements GroupMessage {}
 
-    /** Asks for the next chunk. A new {@code transferId} starts a copy of a store at {@code logStart} or later. */
-    record ChunkRequest(long transferId, int chunkIndex, LogPosition logStart) implements GroupMessage {}
+    /**
+     * Asks for the next chunk. A new {@code transferId} starts a copy of a store at {@code logStart} or later.
+     *
+     * @param formatVersion the latest that the sender can read
+     */
+    record ChunkRequest(long transferId, int chunkIndex, LogPosition logStart, int formatVersion)
+            implements GroupMessage {}
 
     record ChunkResponse(long transferId, LogPosition position, boolean last, ByteString data)
             implements GroupMessage {}

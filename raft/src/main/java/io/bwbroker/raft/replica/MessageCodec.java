@@ -51,6 +51,8 @@ final class MessageCodec {
     private static final byte COMMIT_REPORT_EXTENSION = 7;
     private static final byte CLOCK_REPORT_EXTENSION = 9;
     private static final byte FIRST_LIVE_TERM_EXTENSION = 80;
+    /** That of the previous release, whose chunk requests end before this field, and which ignores it. */
+    private static final int UNANNOUNCED_FORMAT_VERSION = 4;
     /** An upper bound of the type byte and the fixed-size fields of any message. */
     private static final int MAX_FIXED_BYTES = 40;
 
@@ -114,7 +116,8 @@ final class MessageCodec {
                         .putLong(request.transferId())
                         .putInt(request.chunkIndex())
                         .putLong(request.logStart().offset())
-                        .putInt(request.logStart().term());
+                        .putInt(request.logStart().term())
+                        .putInt(request.formatVersion());
             case ChunkResponse response ->
                 header.encode(MAX_FIXED_BYTES + response.data().size())
                         .put(CHUNK_RESPONSE)
@@ -137,7 +140,11 @@ final class MessageCodec {
             case REQUEST -> new Request(input.getInt(), decodeRaftData(input, true));
             case RESPONSE -> new Response(input.getInt(), decodeRaftData(input, false));
             case CHUNK_REQUEST ->
-                new ChunkRequest(input.getLong(), input.getInt(), new LogPosition(input.getLong(), input.getInt()));
+                new ChunkRequest(
+                        input.getLong(),
+                        input.getInt(),
+                        new LogPosition(input.getLong(), input.getInt()),
+                        input.hasRemaining() ? input.getInt() : UNANNOUNCED_FORMAT_VERSION);
             case CHUNK_RESPONSE ->
                 new ChunkResponse(
                         input.getLong(),

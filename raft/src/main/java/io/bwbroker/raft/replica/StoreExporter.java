@@ -1,6 +1,7 @@
 package io.bwbroker.raft.replica;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.state.DomainState;
 import io.bwbroker.raft.replica.GroupMessage.ChunkRefusal;
 import io.bwbroker.raft.replica.GroupMessage.ChunkRequest;
 import io.bwbroker.raft.replica.GroupMessage.ChunkResponse;
@@ -130,7 +131,9 @@ final class StoreExporter {
         // Without a leader, nothing else tells this member to apply that far, and the importer may be the only
         // electable one.
         applier.recordCommit(request.logStart());
-        if (!stateUsable.getAsBoolean()
+        // During an upgrade, a member of the previous release then turns to the leader, which is upgraded last.
+        if (request.formatVersion() < DomainState.FORMAT_VERSION
+                || !stateUsable.getAsBoolean()
                 || applier.getPosition().offset() < request.logStart().offset()) {
             return null;
         }

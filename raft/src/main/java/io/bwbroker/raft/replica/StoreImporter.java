@@ -1,5 +1,6 @@
 package io.bwbroker.raft.replica;
 
+import io.bwbroker.core.state.DomainState;
 import io.bwbroker.raft.log.DurableRaftLog;
 import io.bwbroker.raft.replica.GroupMessage.ChunkRefusal;
 import io.bwbroker.raft.replica.GroupMessage.ChunkRequest;
@@ -217,6 +218,9 @@ final class StoreImporter {
         links.sendMessage(
                 current.sourceIndex,
                 new ChunkRequest(
-                        current.id, current.requestedChunkCount++, new LogPosition(start.offset(), start.epoch())));
+                        current.id,
+                        current.requestedChunkCount++,
+                        new LogPosition(start.offset(), start.epoch()),
+                        DomainState.FORMAT_VERSION));
     }
 }

@@ -4,25 +4,24 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.bwbroker.core.state.DomainState;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 
-/** The encoding of a {@link StoreSnapshot.Chunk}: a CRC32C of the rest, a version, and length-prefixed keys and values. */
+/**
+ * The encoding of a {@link StoreSnapshot.Chunk}: a CRC32C of the rest, the format version of the state, and length-prefixed keys and
+ * values. Version 1 has other keys for attempt records, which {@link StoreMigration} converts.
+ */
 final class ChunkCodec {
-    /**
-     * Version 1 has other keys for attempt records, which {@link StoreMigration} converts. Version 3 adds the tables of the
-     * ledger, and version 4 fields and tables that earlier releases would ignore.
-     */
-    private static final int FORMAT_VERSION = 4;
-
     private static final int HEADER_BYTES = 8;
 
     private ChunkCodec() {}
 
     static ByteString encodeRows(List<Row> rows) {
-        ByteBuffer output = ByteBuffer.wrap(Row.encodeRows(HEADER_BYTES, rows)).putInt(Integer.BYTES, FORMAT_VERSION);
+        ByteBuffer output =
+                ByteBuffer.wrap(Row.encodeRows(HEADER_BYTES, rows)).putInt(Integer.BYTES, DomainState.FORMAT_VERSION);
         return UnsafeByteOperations.unsafeWrap(
                 output.putInt(0, computeChecksum(output)).array());
     }
@@ -35,7 +34,11 @@ final class ChunkCodec {
                 "chunk of size=%s has a checksum mismatch",
                 data.size());
         int version = input.getInt();
-        checkArgument(version >= 1 && version <= FORMAT_VERSION, "chunk has unsupported formatVersion=%s", version);
+        checkArgument(
+                version >= 1 && version <= DomainState.FORMAT_VERSION,
+                "chunk has formatVersion=%s, but this release reads 1 to %s",
+                version,
+                DomainState.FORMAT_VERSION);
         List<Row> rows = Row.decodeRows(input);
         for (Row row : rows) {
             checkArgument(

@@ -1,9 +1,11 @@
 package io.bwbroker.raft.storage;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Range;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Ints;
+import io.bwbroker.core.state.DomainState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -20,7 +22,7 @@ import java.util.stream.Stream;
  * write replaces the store's content. Thread-safe.
  */
 final class StoreDirectory implements AutoCloseable {
-    private static final int FORMAT_VERSION = 4;
+    private static final int FORMAT_VERSION = DomainState.FORMAT_VERSION;
     private static final String VERSION_NAME = "version";
     private static final String CURRENT_NAME = "current";
     private static final String CORRUPTION_NAME = "corruption";
@@ -44,7 +46,7 @@ final class StoreDirectory implements AutoCloseable {
     Database openCurrentDatabase() {
         List<Path> databaseDirectories = listDatabaseDirectories();
         byte[] version = metadata.read(VERSION_NAME);
-        if (version != null && Set.of(1, 2, 3).contains(Ints.fromByteArray(version))) {
+        if (version != null && Range.closedOpen(1, FORMAT_VERSION).contains(Ints.fromByteArray(version))) {
             // This release is about to write to the store, so the release that wrote it must not open it again.
             metadata.write(VERSION_NAME, Ints.toByteArray(FORMAT_VERSION));
         } else if (version != null) {

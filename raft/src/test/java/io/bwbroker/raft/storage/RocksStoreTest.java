@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.core.state.DomainState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -244,10 +245,10 @@ class RocksStoreTest {
     void otherFormatVersionIsNotReportedAsCorruption() {
         createStore();
         try (FileMetadataStore metadata = FileMetadataStore.open(directory)) {
-            metadata.write("version", Ints.toByteArray(5));
+            metadata.write("version", Ints.toByteArray(DomainState.FORMAT_VERSION + 1));
         }
         assertThatThrownBy(this::openStore)
                 .isInstanceOf(UnsupportedFormatException.class)
-                .hasMessageContaining("formatVersion=5");
+                .hasMessageContaining("formatVersion=" + (DomainState.FORMAT_VERSION + 1));
     }
 }

@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.core.state.DomainState;
 import io.bwbroker.proto.Attempt;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -269,7 +270,7 @@ class StoreLayoutTest {
             }
         }
         try (FileMetadataStore metadata = FileMetadataStore.open(directory)) {
-            assertThat(metadata.read("version")).isEqualTo(Ints.toByteArray(4));
+            assertThat(metadata.read("version")).isEqualTo(Ints.toByteArray(DomainState.FORMAT_VERSION));
         }
     }
 
@@ -296,7 +297,7 @@ class StoreLayoutTest {
     @Test
     void chunkOfALaterVersionIsRefused() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> ChunkCodec.decodeRows(encodeChunk(5, List.of())))
-                .withMessageContaining("formatVersion=5");
+                .isThrownBy(() -> ChunkCodec.decodeRows(encodeChunk(DomainState.FORMAT_VERSION + 1, List.of())))
+                .withMessageContaining("formatVersion=" + (DomainState.FORMAT_VERSION + 1));
     }
 }

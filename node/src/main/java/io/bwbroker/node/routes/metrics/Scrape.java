@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.Immutable;
 import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.DomainView.HoldStatus;
 import io.bwbroker.core.api.RecoveryReport;
+import io.bwbroker.node.config.ProductVersion;
 import io.bwbroker.node.documents.ReservationDocuments;
 import io.bwbroker.node.http.ApiCounters;
 import io.bwbroker.node.http.transport.Response;
@@ -159,6 +160,9 @@ public final class Scrape {
     }
 
     private static void addProcessMetrics(Exposition exposition) throws IOException {
+        exposition
+                .addGauges("build_info", "Always 1. The label is the number of this release.")
+                .addSample(1, "version", ProductVersion.NUMBER);
         ProcessHandle.current()
                 .info()
                 .totalCpuDuration()
