@@ -140,8 +140,10 @@ class Cluster:
         source = ("--preset", preset) if preset else ("--topology", self.topology_file)
         result = self.run_command("cluster", "up", *source, "--base-port", self.ports.start)
         manifest_file = self.directory / "cluster.json"
-        if not self.domains and manifest_file.exists():
+        if manifest_file.exists():
             for manifest in json.loads(manifest_file.read_text())["domains"]:
+                if manifest["id"] in self.domains:
+                    continue
                 domain = self.domains[manifest["id"]] = DomainClient(
                     manifest, self.record.calls, self.record.feed_calls
                 )

@@ -9,19 +9,13 @@ import tarfile
 from contextlib import closing
 from pathlib import Path
 
-from acceptance.create_release_data import add_spare_link, replace_authority, write_archive
+from acceptance.create_release_data import add_spare_link, initialize_cluster, write_archive
 from acceptance.feed_histories import ARCHIVE_FILE, MIGRATED_ARCHIVE_FILE, run_histories
-from acceptance.release_data import CREATION_TIME_S, HOSTS, PORTS, TOPOLOGY, ReleaseCluster, create_body
+from acceptance.release_data import CREATION_TIME_S, ReleaseCluster, create_body
 
 
 def start_federation(cluster: ReleaseCluster) -> None:
-    cluster.check_command(
-        "cluster", "init", "--topology", cluster.topology_file, "--hosts", HOSTS, "--base-port", PORTS[0]
-    )
-    for domain_id in TOPOLOGY.domains_by_id:
-        replace_authority(cluster, domain_id)
-    cluster.renew_certificates()
-    cluster.start_nodes()
+    initialize_cluster(cluster)
     for index in range(6):
         link = {"a": "north", "b": "middle", "capacity_mbps": 10_000}
         cluster.call_operator("north", "PUT", f"links/parallel-{index}", link)

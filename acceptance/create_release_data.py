@@ -17,8 +17,6 @@ from acceptance.release_data import (
     CREATION_TIME_S,
     FIRST_RELEASE,
     HOSTS,
-    PORTS,
-    TOPOLOGY,
     ReleaseCluster,
     create_body,
     get_archive_file,
@@ -77,6 +75,16 @@ def replace_authority(cluster: ReleaseCluster, domain_id: str) -> None:
         file.write_text(new_pem)
     for file in cluster.directory.glob("domains/*/nodes/*/bootstrap.json"):
         file.write_text(file.read_text().replace(json.dumps(old_pem), json.dumps(new_pem)))
+
+
+def initialize_cluster(cluster: ReleaseCluster) -> None:
+    """Creates and starts the federation."""
+    options = ("--topology", cluster.topology_file, "--hosts", HOSTS, "--base-port", cluster.ports[0])
+    cluster.check_command("cluster", "init", *options)
+    for domain_id in cluster.topology.domains_by_id:
+        replace_authority(cluster, domain_id)
+    cluster.renew_certificates()
+    cluster.start_nodes()
 
 
 def book_reservations(cluster: ReleaseCluster, prefix: str, day: int) -> list[Json]:
@@ -169,13 +177,7 @@ def add_spare_link(cluster: ReleaseCluster) -> None:
 
 def store_data(cluster: ReleaseCluster, release: str) -> Json:
     """Returns the release's answers. A clean stop puts the first part into the store; the rest is only in the log."""
-    cluster.check_command(
-        "cluster", "init", "--topology", cluster.topology_file, "--hosts", HOSTS, "--base-port", PORTS[0]
-    )
-    for domain_id in TOPOLOGY.domains_by_id:
-        replace_authority(cluster, domain_id)
-    cluster.renew_certificates()
-    cluster.start_nodes()
+    initialize_cluster(cluster)
     cluster.call_operator("middle", "PUT", "terms", MIDDLE_TERMS)
     if release == FIRST_RELEASE:
         ended = cluster.domains["north"].call_until_final(

@@ -6,16 +6,8 @@ Usage: python3 -m acceptance.create_stopped_data LAUNCHER_OF_ADC90EB
 import sys
 from pathlib import Path
 
-from acceptance.create_release_data import add_spare_link, replace_authority, write_archive
-from acceptance.release_data import (
-    CREATION_TIME_S,
-    HOSTS,
-    PORTS,
-    TOPOLOGY,
-    ReleaseCluster,
-    create_body,
-    get_archive_file,
-)
+from acceptance.create_release_data import add_spare_link, initialize_cluster, write_archive
+from acceptance.release_data import CREATION_TIME_S, ReleaseCluster, create_body, get_archive_file
 from acceptance.times import wait_until
 
 ARCHIVE_FILE = get_archive_file("adc90eb-stopped")
@@ -26,13 +18,7 @@ GROUP_BODY = {"reservations": [BODY | {"request_id": "new"}], "revisions": [{"fe
 
 
 def stop_origin(cluster: ReleaseCluster) -> None:
-    cluster.check_command(
-        "cluster", "init", "--topology", cluster.topology_file, "--hosts", HOSTS, "--base-port", PORTS[0]
-    )
-    for domain_id in TOPOLOGY.domains_by_id:
-        replace_authority(cluster, domain_id)
-    cluster.renew_certificates()
-    cluster.start_nodes()
+    initialize_cluster(cluster)
     add_spare_link(cluster)
     north = cluster.domains["north"]
     members = {"feed": BODY | {"path": ["spare"]}}

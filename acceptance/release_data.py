@@ -6,6 +6,7 @@ Its nodes' clocks always start at a fixed time in the past, and its CAs never ex
 import fcntl
 import os
 import subprocess
+import tarfile
 import time
 from pathlib import Path
 
@@ -19,9 +20,6 @@ CREATION_TIME_S = parse_time("2026-01-05T12:00:00Z")
 
 # The stored directory names the addresses. No other test uses these hosts.
 HOSTS = "127.92.0.1,127.92.0.2,127.92.0.3"
-PORTS = range(24900, 24910)
-# The addresses belong to the whole machine, so the path does not follow TMPDIR.
-LOCK_FILE = Path("/tmp/bwbroker-release-data.lock")
 
 TOPOLOGY = Topology(
     [
@@ -49,14 +47,19 @@ def create_body(day: int, mbps: int, **fields: object) -> Json:
 
 
 class ReleaseCluster(Cluster):
-    """A cluster of TOPOLOGY at its fixed addresses, whose nodes' clocks show `time_s` now."""
+    """A cluster at fixed addresses, whose nodes' clocks show `time_s` now."""
+
+    topology = TOPOLOGY
+    fixed_ports = range(24900, 24910)
+    lock_name = "release-data"
 
     def __init__(self, time_s: int, launcher: Path = LAUNCHER) -> None:
-        super().__init__(TOPOLOGY)
-        self.ports = PORTS
+        super().__init__(self.topology)
+        self.ports = self.fixed_ports
         self.clock_offset_s = time_s - int(time.time())
         self._launcher = launcher
-        lock = self.resources.enter_context(LOCK_FILE.open("a"))
+        # The addresses belong to the whole machine, so the path does not follow TMPDIR.
+        lock = self.resources.enter_context(Path(f"/tmp/bwbroker-{self.lock_name}.lock").open("a"))
         fcntl.flock(lock, fcntl.LOCK_EX)
 
     def run_command(self, *arguments: object) -> subprocess.CompletedProcess[str]:
@@ -71,8 +74,13 @@ class ReleaseCluster(Cluster):
         assert result.returncode == 0, result.stdout
 
     def renew_certificates(self) -> None:
-        for domain_id in TOPOLOGY.domains_by_id:
+        for domain_id in self.topology.domains_by_id:
             self.check_command("carrier", "certificate", "renew", "--domain", domain_id)
+
+    def extract_archive(self, archive_file: Path) -> None:
+        with tarfile.open(archive_file) as archive:
+            archive.extractall(self.work_directory)
+        self.renew_certificates()
 
     def call_operator(self, domain_id: str, method: str, name: str, body: Json | None = None) -> Json:
         domain = self.domains[domain_id]

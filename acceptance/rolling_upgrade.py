@@ -4,6 +4,7 @@
 """
 
 import os
+import time
 from signal import SIGKILL, SIGTERM, Signals
 from unittest import mock
 
@@ -13,6 +14,7 @@ from acceptance.cluster import Node, run_command, signal_nodes
 from acceptance.disruption_promises import find_disruption_violations
 from acceptance.disruption_workload import DisruptionWorkload
 from acceptance.feed_workload import EXPENSIVE_ROUTE
+from acceptance.record import Restore
 from acceptance.times import wait_until
 
 
@@ -62,7 +64,7 @@ class RollingUpgradeTest(FaultTestCase):
         self.assert_consistent_records()
 
     def truncate_log(self, domain_id: str) -> None:
-        """The log of a restored domain begins after its store, so a node with an empty disk must copy a peer's store."""
+        """After a restore the log begins after the store, so a node with an empty disk must copy a peer's store."""
         backup_file = self.cluster.work_directory / "domain.backup"
         with mock.patch("acceptance.cluster.LAUNCHER", os.environ["OLD_LAUNCHER"]):
             self.check_command("carrier", "backup", backup_file, "--domain", domain_id)
@@ -70,6 +72,8 @@ class RollingUpgradeTest(FaultTestCase):
             self.check_command("carrier", "restore", backup_file, "--replace-data", "--domain", domain_id)
             self.cluster.start_nodes()
             self.check_command("carrier", "resume", "--domain", domain_id)
+        now_s = time.monotonic()
+        self.cluster.record.restores.append(Restore(domain_id, now_s, now_s, now_s))
 
     def test_followers_with_empty_disks_copy_a_store_across_releases(self) -> None:
         self.truncate_log("a")
@@ -78,10 +82,13 @@ class RollingUpgradeTest(FaultTestCase):
             leader_index = nodes.index(self.cluster.find_leader("a"))
             # An importer first asks the member after the leader.
             leader, upgraded, outdated = nodes[leader_index:] + nodes[:leader_index]
-            for node, start_node in ((upgraded, self.cluster.start_nodes), (outdated, outdated.start_process)):
+            for node in (upgraded, outdated):
                 signal_nodes([node], SIGKILL)
                 node.replace_data(None)
-                start_node()
+                if node is upgraded:
+                    self.cluster.start_nodes()
+                else:
+                    node.start_process()
                 self.cluster.wait_until_ready()
                 self.workload.wait_for_confirmations(40)
             self.assertEqual(["version" in node.get_status() for node in (upgraded, outdated)], [True, False])

@@ -1,7 +1,6 @@
 """A feed from calls on afa51d9 equals the feed that the same calls give today."""
 
 import json
-import tarfile
 import unittest
 from typing import ClassVar
 
@@ -21,11 +20,6 @@ class ArchiveTestCase(unittest.TestCase):
         self.cluster = ReleaseCluster(CREATION_TIME_S + HOUR_S)
         self.addCleanup(self.cluster.close)
 
-    def extract_archive(self, archive_file):
-        with tarfile.open(archive_file) as archive:
-            archive.extractall(self.cluster.work_directory)
-        self.cluster.renew_certificates()
-
     def get_feed(self, customer: str, request_id: str) -> Json:
         north = self.cluster.domains["north"]
         response = north.send_request("GET", f"/v1/feeds/{request_id}", north.customer_tokens[customer])
@@ -35,7 +29,7 @@ class ArchiveTestCase(unittest.TestCase):
 
 class PendingChangeTest(ArchiveTestCase):
     def test_changes_end_beside_a_large_feed(self):
-        self.extract_archive(PENDING_ARCHIVE_FILE)
+        self.cluster.extract_archive(PENDING_ARCHIVE_FILE)
         self.cluster.start_nodes()
         north = self.cluster.domains["north"]
 
@@ -103,12 +97,12 @@ class FeedUpgradeTest(ArchiveTestCase):
                     self.assertEqual(actual[seed][1][name], self.expected[seed][1][name], actual[seed][0])
 
     def test_data_directories(self):
-        self.extract_archive(ARCHIVE_FILE)
+        self.cluster.extract_archive(ARCHIVE_FILE)
         self.cluster.start_nodes()
         self.assert_equal_feeds()
 
     def test_recovery_after_a_backup_without_reservations(self):
-        self.extract_archive(ARCHIVE_FILE)
+        self.cluster.extract_archive(ARCHIVE_FILE)
         backup_file = self.cluster.directory / "north.backup"
         self.cluster.check_command("carrier", "restore", backup_file, "--replace-data", "--domain", "north")
         self.cluster.start_nodes()
@@ -116,7 +110,7 @@ class FeedUpgradeTest(ArchiveTestCase):
         self.assert_equal_feeds(RECOVERABLE_SEEDS, ("feeds",))
 
     def test_repair_after_the_migration_of_adc90eb(self):
-        self.extract_archive(MIGRATED_ARCHIVE_FILE)
+        self.cluster.extract_archive(MIGRATED_ARCHIVE_FILE)
         self.cluster.start_nodes()
         self.assert_equal_feeds()
         for feed_id, expected in (("relabelled", (HOUR_S, 10, {"match": "new"})), ("revised", (3 * HOUR_S, 20, {}))):

@@ -1,6 +1,5 @@
 """A domain that adc90eb has stopped with an oversized log entry starts after the upgrade, without a restore."""
 
-import tarfile
 import unittest
 
 from acceptance.create_stopped_data import ARCHIVE_FILE, BACKUP_COUNT, GROUP_BODY, GROUP_PATH
@@ -12,9 +11,7 @@ class StoppedUpgradeTest(unittest.TestCase):
     def test_decided_group_gets_its_outcome(self):
         cluster = ReleaseCluster(CREATION_TIME_S + HOUR_S)
         self.addCleanup(cluster.close)
-        with tarfile.open(ARCHIVE_FILE) as archive:
-            archive.extractall(cluster.work_directory)
-        cluster.renew_certificates()
+        cluster.extract_archive(ARCHIVE_FILE)
 
         cluster.start_nodes()
 

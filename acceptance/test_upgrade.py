@@ -2,7 +2,6 @@
 
 import json
 import re
-import tarfile
 import unittest
 from signal import SIGKILL
 from unittest import mock
@@ -39,11 +38,9 @@ class UpgradeTest(unittest.TestCase):
     def setUp(self):
         self.cluster = ReleaseCluster(CREATION_TIME_S + HOUR_S)
         self.addCleanup(self.cluster.close)
-        with tarfile.open(get_archive_file(self.release)) as archive:
-            archive.extractall(self.cluster.work_directory)
+        self.cluster.extract_archive(get_archive_file(self.release))
         self.recorded = json.loads((self.cluster.directory / "answers.json").read_text())
         self.domains = self.cluster.domains
-        self.cluster.renew_certificates()
 
     def assert_call(self, expected_status, method, request_id, body=None, origin="north", **options):
         response = self.domains[origin].call_until_final(method, request_id, body, **options)
@@ -159,9 +156,7 @@ class ReleaseWithoutReceiptsTest(unittest.TestCase):
     def test_restore_recovers_a_release_from_after_the_upgrade(self):
         cluster = ReleaseCluster(CREATION_TIME_S + HOUR_S)
         self.addCleanup(cluster.close)
-        with tarfile.open(get_archive_file(FIRST_RELEASE)) as archive:
-            archive.extractall(cluster.work_directory)
-        cluster.renew_certificates()
+        cluster.extract_archive(get_archive_file(FIRST_RELEASE))
         cluster.start_nodes()
         north = cluster.domains["north"]
         backup_file = cluster.work_directory / "upgraded.backup"
