@@ -16,8 +16,14 @@ MAVEN = ["mvn", "-B", "--no-transfer-progress"]
 CHAOS_CLASS = "io.bwbroker.lab.chaos.ChaosIT"
 FULL_SCALE_CORE_COUNT = 32
 PREVIOUS_RELEASE = "4c695a28"
-# The nodes of their stored data have the same fixed addresses.
-SHARED_ADDRESS_MODULES = ("test_upgrade", "test_feed_upgrade", "test_stopped_upgrade")
+# By module. The nodes of an earlier release's stored data have fixed addresses.
+ADDRESS_LOCKS = {
+    "test_upgrade": "release-data",
+    "test_feed_upgrade": "release-data",
+    "test_stopped_upgrade": "release-data",
+    "test_diamond_upgrade": "diamond-data",
+    "test_moved_extension_upgrade": "moved-data",
+}
 RELEASES_DIRECTORY = Path("lab/target/releases").resolve()
 ON_IMAGE = {"BWBROKER_NODE_RUNTIME": "image"}
 # The cores of a job that depends on timeouts. The first pattern that matches its name applies.
@@ -146,7 +152,7 @@ def list_acceptance_jobs(
             find_core_count(name),
             environment or {},
             prerequisites=prerequisites,
-            lock="stored addresses" if test_name.split(".")[1] in SHARED_ADDRESS_MODULES else None,
+            lock=ADDRESS_LOCKS.get(test_name.split(".")[1]),
         )
 
 
