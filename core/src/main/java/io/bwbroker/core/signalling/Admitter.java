@@ -1,11 +1,13 @@
 package io.bwbroker.core.signalling;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import io.bwbroker.core.admission.AdmissionControl;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.admission.Verdict;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.calendar.SharedLoads;
 import io.bwbroker.core.model.codec.Load;
 import io.bwbroker.core.model.codec.OfferList;
@@ -45,6 +47,11 @@ record Admitter(
     private static final int CUSTOMER_SHARE_DIVISOR = 4;
 
     private static final int NEIGHBOUR_SHARE_DIVISOR = 2;
+
+    private static final int REPLACEMENT_RESERVE_DIVISOR = 8;
+
+    /** A customer's share of it holds several of the largest groups. */
+    private static final int MIN_REPLACEMENT_RESERVE = 4 * CUSTOMER_SHARE_DIVISOR * Limits.MAX_GROUP_SIZE;
 
     /** Returns false while the admission rules are being compiled. No attempt may be evaluated until then. */
     boolean areRulesReady() {
@@ -90,7 +97,7 @@ record Admitter(
         if (!replacedHolds.isEmpty()) {
             admissible = addOverlaps(admissible, replacedHolds);
         }
-        refusal = checkLiveCounts(local, admissible.load());
+        refusal = checkLiveCounts(local, admissible.load(), replaced != null);
         if (refusal == null && local.context().hasSiblings()) {
             refusal = getQuota(local).findGroupRefusal();
         }
@@ -263,9 +270,23 @@ record Admitter(
                 : null;
     }
 
-    private @Nullable Refusal checkLiveCounts(LocalAttempt local, Load load) {
+    /**
+     * A replacement counts beside the old reservation until that is released, and a reroute may need a domain that the old one did
+     * not cross. So both may exceed the limits, but not without bound: a neighbour might never release the old ones.
+     */
+    private int computeLiveLimit(LocalAttempt local, boolean replacesOwnAllocation) {
+        long limit = options.maxLiveReservations();
+        if (replacesOwnAllocation) {
+            return Ints.saturatedCast(limit + Math.max(limit / REPLACEMENT_RESERVE_DIVISOR, MIN_REPLACEMENT_RESERVE));
+        }
+        boolean isReplacement =
+                local.hasContext() && !local.context().getReplacedAttempt().isEmpty();
+        return Ints.saturatedCast(isReplacement ? limit + limit / REPLACEMENT_RESERVE_DIVISOR / 2 : limit);
+    }
+
+    private @Nullable Refusal checkLiveCounts(LocalAttempt local, Load load, boolean replacesOwnAllocation) {
         LiveCounts counts = state.getLiveCounts();
-        int domainLimit = options.maxLiveReservations();
+        int domainLimit = computeLiveLimit(local, replacesOwnAllocation);
         int payerLimit = domainLimit / (local.isOrigin() ? CUSTOMER_SHARE_DIVISOR : NEIGHBOUR_SHARE_DIVISOR);
         if (counts.getPayerCount(load) >= payerLimit) {
             return createRefusal(

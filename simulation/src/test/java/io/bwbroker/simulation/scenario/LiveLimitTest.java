@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
+import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.List;
@@ -46,6 +47,25 @@ class LiveLimitTest {
         for (String originId : List.of("d4", "d4", "d5", "d5")) {
             assertThat(findRefusingRule(originId, "d3")).isEmpty();
         }
+        assertThat(findRefusingRule("d3", "d3")).isEqualTo("max_live_reservations");
+    }
+
+    @Test
+    void replacementsSucceedAtEveryLimit() {
+        for (String originId : List.of("d0", "d0", "d1", "d1", "d4", "d4", "d5", "d5")) {
+            assertThat(findRefusingRule(originId, "d3")).isEmpty();
+        }
+
+        String replacedId = "r0";
+        for (int mbps = 2; mbps <= 5; mbps++) {
+            ClientCall<Reservation> call = scenario.reserve(
+                    "mbps" + mbps,
+                    ReservationRequest.newBuilder().setReplaces(replacedId).setMbps(mbps));
+            assertThat(call.getValue().getPhase()).isEqualTo(Phase.CONFIRMED);
+            replacedId = "mbps" + mbps;
+        }
+
+        assertThat(findRefusingRule("d0", "d1")).isEqualTo("max_live_reservations_per_customer");
         assertThat(findRefusingRule("d3", "d3")).isEqualTo("max_live_reservations");
     }
 
