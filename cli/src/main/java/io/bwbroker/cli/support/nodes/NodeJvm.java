@@ -57,8 +57,12 @@ public final class NodeJvm {
             "-XX:MaxTenuringThreshold=1",
             "-Xmx512m");
 
-    private static final List<String> DEDICATED_MACHINE_FLAGS =
-            List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-Xms256m", "-XX:MaxRAMPercentage=50");
+    private static final List<String> DEDICATED_MACHINE_FLAGS = List.of(
+            "-XX:+UseG1GC",
+            "-XX:MaxGCPauseMillis=20",
+            "-Xms256m",
+            "-XX:MaxRAMPercentage=50",
+            "-Dbwbroker.warmUpMs=2500");
 
     private final Installation installation;
     private final List<String> extraFlags;

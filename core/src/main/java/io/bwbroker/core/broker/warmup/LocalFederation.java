@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.api.StateMachine;
 import io.bwbroker.core.broker.Broker;
+import io.bwbroker.core.model.codec.SignalCodec;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.model.store.MemoryStore;
@@ -14,10 +16,13 @@ import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.Signal;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +41,7 @@ public final class LocalFederation {
 
     private final Map<String, Domain> domains = new TreeMap<>();
     private final Deque<Runnable> deliveries = new ArrayDeque<>();
+    private final Map<List<String>, SignalCodec> codecsBySessionEnd = new HashMap<>();
     private final RandomGenerator random = new SplittableRandom(1);
     private final Topology topology;
     private int term = 1;
@@ -101,6 +107,10 @@ public final class LocalFederation {
         return Objects.requireNonNull(domains.get(domainId), domainId);
     }
 
+    private SignalCodec getCodec(String domainId, String neighbourId) {
+        return codecsBySessionEnd.computeIfAbsent(List.of(domainId, neighbourId), _ -> new SignalCodec());
+    }
+
     private Broker createBroker(String domainId, DomainConfig config, MemoryStore store) {
         Broker broker = new Broker(domainId, () -> config, store, new Environment(domainId), BrokerOptions.DEFAULT);
         broker.restore();
@@ -155,10 +165,17 @@ public final class LocalFederation {
 
         @Override
         public void sendSignal(String receiverId, Signal signal) {
+            sendSignal(receiverId, new PeerSignal.Message(signal));
+        }
+
+        @Override
+        public void sendSignal(String receiverId, PeerSignal signal) {
+            ByteBuffer frame = getCodec(domainId, receiverId).encodeSignals(List.of(signal));
             try {
-                Signal received = Signal.parseFrom(signal.toByteArray());
-                deliveries.add(() -> getBroker(receiverId).onSignal(domainId, received));
-            } catch (InvalidProtocolBufferException e) {
+                List<PeerSignal> received = getCodec(receiverId, domainId)
+                        .decodeSignals(ByteString.copyFrom(frame).toByteArray());
+                deliveries.add(() -> getBroker(receiverId).onSignals(domainId, received));
+            } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
         }

@@ -6,6 +6,11 @@ import org.junit.jupiter.api.Test;
 
 class WarmUpTest {
     @Test
+    void completesEveryMixedCall() {
+        assertThat(WarmUp.runMixedCalls()).isEqualTo(280);
+    }
+
+    @Test
     void fillsBothRoutes() {
         assertThat(WarmUp.runSetups()).isEqualTo(20);
     }
