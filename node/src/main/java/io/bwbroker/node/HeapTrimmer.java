@@ -2,6 +2,7 @@ package io.bwbroker.node;
 
 import io.netty.channel.EventLoop;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -29,19 +30,20 @@ final class HeapTrimmer {
         liveBytes = usedBytes.getAsLong();
     }
 
-    /** {@code appliedOffset} is called on {@code eventLoop}. */
-    static void scheduleChecks(EventLoop eventLoop, LongSupplier appliedOffset) {
+    /** {@code appliedOffset} and {@code isLagging} are called on {@code eventLoop}. */
+    static void scheduleChecks(EventLoop eventLoop, LongSupplier appliedOffset, BooleanSupplier isLagging) {
         Runtime runtime = Runtime.getRuntime();
         HeapTrimmer trimmer = new HeapTrimmer(() -> runtime.totalMemory() - runtime.freeMemory(), System::gc);
         eventLoop.scheduleWithFixedDelay(
-                () -> trimmer.checkHeap(appliedOffset.getAsLong()),
+                () -> trimmer.checkHeap(appliedOffset.getAsLong(), isLagging.getAsBoolean()),
                 CHECK_INTERVAL_S,
                 CHECK_INTERVAL_S,
                 TimeUnit.SECONDS);
     }
 
-    void checkHeap(long appliedOffset) {
-        boolean idle = appliedOffset - lastAppliedOffset <= MAX_IDLE_ENTRY_COUNT;
+    /** A node that lags applies few entries because it is slow, and a full collection would pause it for longest. */
+    void checkHeap(long appliedOffset, boolean isLagging) {
+        boolean idle = !isLagging && appliedOffset - lastAppliedOffset <= MAX_IDLE_ENTRY_COUNT;
         lastAppliedOffset = appliedOffset;
         busyCheckCount = idle ? 0 : Math.min(busyCheckCount + 1, MAX_BUSY_CHECK_COUNT);
         long currentBytes = usedBytes.getAsLong();

@@ -32,6 +32,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Properties;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -57,11 +58,13 @@ final class Node {
     private final ManualIoEventLoop eventLoop =
             new ManualIoEventLoop(Thread.currentThread(), Transports.createIoHandlerFactory());
     private final Executor worker = createWorker("worker-");
+    private final CompletableFuture<Void> warmUp;
     private final ReplicaDirectory directory;
     private final PeerNetwork peers;
     private final NodeEnvironment environment;
     private final Broker broker;
     private final RaftReplica replica;
+    private final StateThreadWatchdog watchdog;
     private final ApiServer api;
     private final CountDownLatch closed = new CountDownLatch(1);
     private long lastReadNanos = System.nanoTime();
@@ -72,6 +75,8 @@ final class Node {
     Node(NodeConfig config, Properties properties, NodePlatform platform, Consumer<Throwable> fatalErrorHandler) {
         this.config = config;
         this.fatalErrorHandler = fatalErrorHandler;
+        long warmUpMs = new NodeSettings(properties).readLong("warmUpMs", 0);
+        warmUp = CompletableFuture.runAsync(() -> warmUpBroker(warmUpMs), worker);
 
         boolean hasOwnCores = Runtime.getRuntime().availableProcessors() >= EventLoops.MIN_CORE_COUNT_FOR_IO_THREADS;
         EventLoops loops =
@@ -90,6 +95,7 @@ final class Node {
                 storage.store(),
                 environment,
                 BrokerOptions.fromProperties(properties, Runtime.getRuntime().maxMemory()));
+        ReplicaOptions replicaOptions = ReplicaOptions.fromProperties(properties);
         replica = new RaftReplica(
                 new ReplicaEnvironment(
                         config.members().size(),
@@ -104,7 +110,12 @@ final class Node {
                         this::executeOnStateThread),
                 storage,
                 broker,
-                ReplicaOptions.fromProperties(properties));
+                replicaOptions);
+        watchdog = new StateThreadWatchdog(
+                StateThreadWatchdog.locateStatFile(),
+                System::nanoTime,
+                Math.ceilDiv(replicaOptions.fetchTimeoutMs(), 5),
+                replica::sendKeepAlives);
         environment.setReplica(replica);
         peers.setNeighbourListener(broker);
         replica.addStatusListener(this::onStatusChanged);
@@ -123,22 +134,33 @@ final class Node {
         // Off by default because G1 bounds its garbage without a full collection; turn it on with the serial collector.
         // See journal/decisions/long-life.md.
         if (new NodeSettings(properties).readBoolean("trimHeap", false)) {
-            HeapTrimmer.scheduleChecks(eventLoop, () -> replica.getStatistics().appliedOffset());
+            HeapTrimmer.scheduleChecks(eventLoop, () -> replica.getStatistics().appliedOffset(), replica::isLagging);
         }
     }
 
-    /** Opens both ports and then writes the PID file, so that a node that cannot start leaves another's file alone. */
+    private static void warmUpBroker(long durationMs) {
+        // A native image has no code to link or compile.
+        if (System.getProperty("org.graalvm.nativeimage.imagecode") == null) {
+            long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(durationMs);
+            WarmUp.runSetups();
+            while (System.nanoTime() - endNanos < 0) {
+                WarmUp.runMixedCalls();
+            }
+        }
+    }
+
+    /**
+     * Opens both ports and then writes the PID file, so that a node that cannot start leaves another's file alone. It waits for the
+     * warm-up first, so that a cold node neither reports {@code ready} nor wins an election.
+     */
     void start() throws IOException {
+        warmUp.join();
         awaitBind(peers.bind(), config.getLocalMember().peerPort());
         awaitBind(api.bind(), config.getLocalMember().apiPort());
         // A script that polls the file must never read it empty.
         Path temporaryFile = Path.of(config.pidFile() + ".tmp");
         Files.writeString(temporaryFile, ProcessHandle.current().pid() + "\n");
         Files.move(temporaryFile, config.pidFile(), StandardCopyOption.ATOMIC_MOVE);
-        // A native image has no code to link or compile.
-        if (System.getProperty("org.graalvm.nativeimage.imagecode") == null) {
-            worker.execute(WarmUp::runSetups);
-        }
         LOGGER.info(
                 "event=started node={} url={}",
                 config.node(),
@@ -146,6 +168,9 @@ final class Node {
     }
 
     void run() {
+        if (config.members().size() > 1) {
+            watchdog.start();
+        }
         while (running) {
             runIteration();
         }
@@ -159,6 +184,7 @@ final class Node {
         // Signals that are forwarded at once leave before the log is touched.
         neighbours.flush();
         long delayNanos = replica.poll();
+        watchdog.setDeadline(System.nanoTime() + delayNanos);
         neighbours.flush();
         delayNanos = Math.min(delayNanos, TimeUnit.MILLISECONDS.toNanos(broker.getTimerDelayMs()));
         long pauseNanos = Math.min(delayNanos, lastReadNanos + replica.getReadIntervalNanos() - System.nanoTime());

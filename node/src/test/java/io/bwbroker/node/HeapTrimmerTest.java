@@ -44,6 +44,16 @@ class HeapTrimmerTest {
     }
 
     @Test
+    void defersCollectionWhileNodeLags() {
+        garbageBytes = 2 * MAX_GARBAGE_BYTES;
+        trimmer.checkHeap(appliedOffset, /* isLagging= */ true);
+        assertThat(collectionCount).isZero();
+
+        runInterval(0, 0);
+        assertThat(collectionCount).isOne();
+    }
+
+    @Test
     void collectsLargeLiveHeapOnlyOnce() {
         liveBytes = 200 * MIB;
         for (int i = 0; i < 10; i++) {
@@ -55,6 +65,6 @@ class HeapTrimmerTest {
     private void runInterval(long entryCount, long promotedBytes) {
         appliedOffset += entryCount;
         garbageBytes += promotedBytes;
-        trimmer.checkHeap(appliedOffset);
+        trimmer.checkHeap(appliedOffset, /* isLagging= */ false);
     }
 }

@@ -7,6 +7,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoEventLoop;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A {@link TlsSocket} that replaces its channel in the epoll set and calls the socket and BoringSSL itself, which avoids
  * the pipeline, the allocator and promises (journal/decisions/peer-io-path.md). The channel still owns the file descriptor.
- * It runs on {@code ioLoop}, and holds its monitor while it uses the descriptor; see {@link OffloadedTlsSocket}.
+ * It runs on {@code ioLoop}, and holds its monitor while it uses the descriptor or the codec.
  */
 final class DirectTlsSocket extends TlsSocket implements EpollIoHandle {
     /** Bounds the time for which one connection occupies the event loop. Epoll reports the remaining input again. */
@@ -67,6 +69,15 @@ final class DirectTlsSocket extends TlsSocket implements EpollIoHandle {
         this.ioLoop = ioLoop;
         this.consumer = consumer;
         socket = (Socket) channel.fd();
+        channel.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void close(ChannelHandlerContext context, ChannelPromise promise) {
+                // The kernel reuses the descriptor's number, so it must not close while another thread uses it.
+                synchronized (DirectTlsSocket.this) {
+                    context.close(promise);
+                }
+            }
+        });
     }
 
     /** Deregistration completes in a later task. Until then the {@code SslHandler} may still deliver plaintext. */
@@ -166,6 +177,13 @@ final class DirectTlsSocket extends TlsSocket implements EpollIoHandle {
             }
         } catch (IOException e) {
             close();
+        }
+    }
+
+    @Override
+    public synchronized void writeConcurrently(byte[] header, ByteBuffer payload) {
+        if (isOpen()) {
+            getCodec().runWithOwnBuffers(() -> write(header, payload));
         }
     }
 

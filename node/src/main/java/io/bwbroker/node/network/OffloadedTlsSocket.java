@@ -1,8 +1,5 @@
 package io.bwbroker.node.network;
 
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
-import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
@@ -35,15 +32,6 @@ final class OffloadedTlsSocket extends TlsSocket {
     }
 
     void start(ByteBuffer earlyData, Listener listener) {
-        channel.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
-            @Override
-            public void close(ChannelHandlerContext context, ChannelPromise promise) {
-                // The kernel reuses the descriptor's number, so it must not close while the I/O thread uses it.
-                synchronized (socket) {
-                    context.close(promise);
-                }
-            }
-        });
         // The listener must know the socket before its first data, and its writes must follow the registration.
         ioLoop.execute(socket::register);
         channel.closeFuture().addListener(_ -> ioLoop.execute(socket::releaseResources));
@@ -69,6 +57,11 @@ final class OffloadedTlsSocket extends TlsSocket {
             }
             unwrittenBytes.addAndGet(-estimatedBytes);
         });
+    }
+
+    @Override
+    public void writeConcurrently(byte[] header, ByteBuffer payload) {
+        write(header, payload);
     }
 
     @Override

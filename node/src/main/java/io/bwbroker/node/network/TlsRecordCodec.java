@@ -26,12 +26,13 @@ final class TlsRecordCodec {
     private final ReferenceCountedOpenSslEngine engine;
     private final long sslPointer;
     private final long bioPointer;
-    private final ByteBuffer ciphertext;
-    private final ByteBuffer decrypted;
-    private final ByteBuffer unencrypted;
-    private final long ciphertextAddress;
-    private final long decryptedAddress;
-    private final long unencryptedAddress;
+    private final ByteBuffer loopMemory = THREAD_MEMORY.get();
+    private ByteBuffer ciphertext;
+    private ByteBuffer decrypted;
+    private ByteBuffer unencrypted;
+    private long ciphertextAddress;
+    private long decryptedAddress;
+    private long unencryptedAddress;
     private boolean inputClosed;
     private @Nullable SSLException inputFailure;
 
@@ -40,7 +41,20 @@ final class TlsRecordCodec {
         this.engine = engine;
         sslPointer = engine.sslPointer();
         bioPointer = SSL.bioNewByteBuffer(sslPointer, BIO_BUFFER_BYTES);
-        ByteBuffer memory = THREAD_MEMORY.get();
+        useMemory(loopMemory);
+    }
+
+    /** Runs {@code task} with the buffers of the calling thread, because the codec's own thread may be using its for another codec. */
+    void runWithOwnBuffers(Runnable task) {
+        useMemory(THREAD_MEMORY.get());
+        try {
+            task.run();
+        } finally {
+            useMemory(loopMemory);
+        }
+    }
+
+    private void useMemory(ByteBuffer memory) {
         ciphertext = memory.slice(0, CIPHERTEXT_BUFFER_BYTES);
         decrypted = memory.slice(CIPHERTEXT_BUFFER_BYTES, DECRYPTED_BUFFER_BYTES);
         unencrypted = memory.slice(CIPHERTEXT_BUFFER_BYTES + DECRYPTED_BUFFER_BYTES, MAX_RECORD_PLAINTEXT_BYTES);

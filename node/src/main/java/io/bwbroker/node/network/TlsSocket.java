@@ -46,6 +46,9 @@ public abstract sealed class TlsSocket permits DirectTlsSocket, OffloadedTlsSock
         write(header, encoder.get());
     }
 
+    /** As {@link #write}, from any thread and without waiting for the channel's loop. On NIO it writes nothing. */
+    public void writeConcurrently(byte[] header, ByteBuffer payload) {}
+
     /** Is called from {@link Listener#onData}. The tasks run in order, possibly at once, and must not throw. */
     public void runOnChannelLoop(Runnable task) {
         task.run();

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The connections to the other members of this domain. Both ends of each pair dial while it is disconnected. */
@@ -21,6 +22,10 @@ final class GroupConnections implements GroupTransport {
 
     private final NodeConfig config;
     private final Map<Integer, PeerEndpoint> endpointsByIndex = new HashMap<>();
+
+    /** The connections of the endpoints, for other threads. */
+    private final Map<Integer, PeerConnection> connectionsByIndex = new ConcurrentHashMap<>();
+
     private @Nullable Listener listener;
 
     GroupConnections(NodeConfig config, Connector connector) {
@@ -51,6 +56,14 @@ final class GroupConnections implements GroupTransport {
         PeerConnection connection = findConnection(memberIndex);
         if (connection != null) {
             connection.sendFrame(FrameType.GROUP_MESSAGE, message.remaining(), () -> message);
+        }
+    }
+
+    @Override
+    public void sendConcurrently(int memberIndex, ByteBuffer message) {
+        PeerConnection connection = connectionsByIndex.get(memberIndex);
+        if (connection != null) {
+            connection.sendFrameConcurrently(FrameType.GROUP_MESSAGE, message);
         }
     }
 
@@ -126,6 +139,7 @@ final class GroupConnections implements GroupTransport {
 
         @Override
         public void onConnected(PeerConnection connection) {
+            connectionsByIndex.put(memberIndex, connection);
             if (listener != null) {
                 listener.onConnected(memberIndex);
             }
@@ -133,6 +147,7 @@ final class GroupConnections implements GroupTransport {
 
         @Override
         public void onDisconnected(PeerConnection connection) {
+            connectionsByIndex.remove(memberIndex);
             if (listener != null) {
                 listener.onDisconnected(memberIndex);
             }

@@ -74,6 +74,13 @@ final class PeerConnection {
         });
     }
 
+    /** Sends a short frame from any thread, as {@link TlsSocket#writeConcurrently} does. */
+    void sendFrameConcurrently(FrameType type, ByteBuffer payload) {
+        byte[] frameHeader = new byte[FrameDecoder.HEADER_BYTES];
+        writeHeader(frameHeader, type, payload.remaining());
+        socket.writeConcurrently(frameHeader, payload);
+    }
+
     /** Only for the I/O thread. A connection carries at most one session. */
     SignalCodec getSignalCodec() {
         if (signalCodec == null) {

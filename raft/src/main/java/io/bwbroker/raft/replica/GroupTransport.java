@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 /**
  * Authenticated connections between the nodes of one domain, which the transport opens and reopens by itself. A member
  * is named by its index in the configuration. Within a connection, messages arrive in order and without gaps. All
- * methods and callbacks run on the state thread, and no method calls the listener.
+ * other methods than {@link #sendConcurrently}, and all callbacks, run on the state thread, and no method calls the listener.
  */
 public interface GroupTransport {
     int MAX_MESSAGE_BYTES = 16 << 20;
@@ -27,6 +27,9 @@ public interface GroupTransport {
 
     /** Writes {@code message} to the socket at once, or drops it if the member is not connected. The caller must not modify it afterwards. */
     void send(int memberIndex, ByteBuffer message);
+
+    /** As {@link #send}, from another thread while the state thread is busy. A transport that cannot do so drops the message. */
+    default void sendConcurrently(int memberIndex, ByteBuffer message) {}
 
     /** Closes a connection that the caller has found silent, so that a new one is opened. */
     void reconnect(int memberIndex);

@@ -21,6 +21,9 @@ final class LeadershipTransfer {
     /** How long a named successor gets to catch up, and then again to win, before the group continues without it. */
     private static final long SUCCESSOR_TIMEOUT_MS = 1000;
 
+    /** The limit for a successor whose entries keep arriving, as from a leader with a throttled uplink. */
+    private static final long MAX_CATCH_UP_MS = 10_000;
+
     private final ReplicaClock clock;
     private final DurableRaftLog log;
     private final RaftEngine engine;
@@ -33,6 +36,10 @@ final class LeadershipTransfer {
 
     private int successorIndex = ANY_MEMBER;
     private long startMs;
+
+    /** When the successor last reported that entries are arriving. */
+    private long progressMs;
+
     private long preferenceDeadlineMs;
 
     LeadershipTransfer(
@@ -58,6 +65,12 @@ final class LeadershipTransfer {
         successorIndex = targetIndex;
     }
 
+    void recordProgress(int memberIndex) {
+        if (memberIndex == successorIndex) {
+            progressMs = clock.getElapsedMs();
+        }
+    }
+
     /** Resigns when the transfer is ready for it. Returns the delay until more work is due. */
     long poll() {
         if (!isInProgress()) {
@@ -72,8 +85,9 @@ final class LeadershipTransfer {
             engine.resignLeadership();
             return 0;
         }
-        if (elapsedMs < SUCCESSOR_TIMEOUT_MS) {
-            return SUCCESSOR_TIMEOUT_MS - elapsedMs;
+        long endMs = Math.min(Math.max(startMs, progressMs) + SUCCESSOR_TIMEOUT_MS, startMs + MAX_CATCH_UP_MS);
+        if (clock.getElapsedMs() < endMs) {
+            return endMs - clock.getElapsedMs();
         }
         LOGGER.warn("Keeping leadership: member {} did not catch up within {} ms", successorIndex, elapsedMs);
         term = -1;

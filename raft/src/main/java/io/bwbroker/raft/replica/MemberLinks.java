@@ -1,5 +1,6 @@
 package io.bwbroker.raft.replica;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.bwbroker.raft.replica.GroupMessage.ClockReport;
 import io.bwbroker.raft.replica.GroupMessage.CommitReport;
 import io.bwbroker.raft.replica.GroupMessage.TransferProgress;
@@ -7,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,9 @@ final class MemberLinks implements GroupTransport.Listener {
         /** Whether a part of the next message has arrived. */
         boolean receiving;
 
+        long firstPartMs;
+        long lastMessageDurationMs;
+
         long sentCount;
         long lastSendMs;
         long lastReceiveMs;
@@ -44,6 +49,13 @@ final class MemberLinks implements GroupTransport.Listener {
         /** The last header received on the current connection. */
         @Nullable
         MessageHeader lastHeader;
+
+        int lastMessageBytes;
+
+        /** The last message sent on the current connection. The monitor also keeps a keep-alive from overtaking a later header. */
+        @GuardedBy("this")
+        @Nullable
+        ByteBuffer lastSentMessage;
     }
 
     /** A class instead of a capturing lambda, which C1 allocates through a call into the VM. */
@@ -63,6 +75,7 @@ final class MemberLinks implements GroupTransport.Listener {
     }
 
     private final GroupTransport transport;
+    private final LongSupplier wallClockMs;
     private final ReplicaClock clock;
     private final long responseTimeoutMs;
     private final long progressIntervalMs;
@@ -74,6 +87,7 @@ final class MemberLinks implements GroupTransport.Listener {
 
     MemberLinks(ReplicaEnvironment environment, ReplicaOptions options, ReplicaClock clock) {
         this.transport = environment.transport();
+        this.wallClockMs = environment.wallClockMs();
         this.clock = clock;
         responseTimeoutMs = options.fetchTimeoutMs() * 3L / 2;
         progressIntervalMs = options.fetchTimeoutMs() / 5;
@@ -111,6 +125,7 @@ final class MemberLinks implements GroupTransport.Listener {
         events.add(() -> {
             Link link = links[memberIndex];
             if (link.connected) {
+                link.firstPartMs = link.receiving ? link.firstPartMs : clock.getElapsedMs();
                 link.receiving = true;
                 resetSilenceDeadline(link);
                 handler.handlePartialMessage(memberIndex);
@@ -158,6 +173,15 @@ final class MemberLinks implements GroupTransport.Listener {
         return links[memberIndex].lastHeader;
     }
 
+    /** Returns the time from the first part of the member's last message to its end. */
+    long getLastMessageDurationMs(int memberIndex) {
+        return links[memberIndex].lastMessageDurationMs;
+    }
+
+    int getLastMessageBytes(int memberIndex) {
+        return links[memberIndex].lastMessageBytes;
+    }
+
     /** Sends {@code message}, or drops it if the member is not connected. */
     void sendMessage(int memberIndex, GroupMessage message) {
         Link link = links[memberIndex];
@@ -167,7 +191,25 @@ final class MemberLinks implements GroupTransport.Listener {
             if (message instanceof GroupMessage.Request) {
                 link.silenceDeadlineMs = Math.min(link.silenceDeadlineMs, clock.milliseconds() + responseTimeoutMs);
             }
-            transport.send(memberIndex, MessageCodec.encodeMessage(handler.createHeader(memberIndex), message));
+            ByteBuffer encoded = MessageCodec.encodeMessage(handler.createHeader(memberIndex), message);
+            synchronized (link) {
+                link.lastSentMessage = encoded.duplicate();
+                transport.send(memberIndex, encoded);
+            }
+        }
+    }
+
+    /** The only method that another thread may call. */
+    void sendKeepAlives() {
+        for (int index = 0; index < links.length; index++) {
+            Link link = links[index];
+            synchronized (link) {
+                if (link.lastSentMessage != null) {
+                    MessageHeader header = MessageHeader.readFrom(link.lastSentMessage.duplicate(), links.length)
+                            .withWallClockMs(wallClockMs.getAsLong());
+                    transport.sendConcurrently(index, MessageCodec.encodeMessage(header, new GroupMessage.KeepAlive()));
+                }
+            }
         }
     }
 
@@ -206,6 +248,7 @@ final class MemberLinks implements GroupTransport.Listener {
         if (!link.connected) {
             return;
         }
+        link.lastMessageBytes = input.remaining();
         MessageHeader header;
         GroupMessage message;
         try {
@@ -217,6 +260,7 @@ final class MemberLinks implements GroupTransport.Listener {
             return;
         }
         link.lastHeader = header;
+        link.lastMessageDurationMs = link.receiving ? clock.getElapsedMs() - link.firstPartMs : 0;
         link.receiving = false;
         resetSilenceDeadline(link);
         handler.handleMessage(memberIndex, header, message);
@@ -237,6 +281,9 @@ final class MemberLinks implements GroupTransport.Listener {
         if (link.connected) {
             link.connected = false;
             link.lastHeader = null;
+            synchronized (link) {
+                link.lastSentMessage = null;
+            }
             link.receiving = false;
             handler.handleDisconnect(memberIndex);
         }

@@ -6,12 +6,16 @@ import io.bwbroker.raft.replica.GroupMessage.ChunkRequest;
 import io.bwbroker.raft.replica.GroupMessage.ChunkResponse;
 import io.bwbroker.raft.replica.GroupMessage.ClockReport;
 import io.bwbroker.raft.replica.GroupMessage.CommitReport;
+import io.bwbroker.raft.replica.GroupMessage.FasterMember;
 import io.bwbroker.raft.replica.GroupMessage.FirstLiveTerm;
 import io.bwbroker.raft.replica.GroupMessage.HealthReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
 import io.bwbroker.raft.replica.GroupMessage.Heartbeat;
+import io.bwbroker.raft.replica.GroupMessage.KeepAlive;
 import io.bwbroker.raft.replica.GroupMessage.LossProbe;
 import io.bwbroker.raft.replica.GroupMessage.LossReport;
+import io.bwbroker.raft.replica.GroupMessage.Padding;
+import io.bwbroker.raft.replica.GroupMessage.PaddingRequest;
 import io.bwbroker.raft.replica.GroupMessage.Request;
 import io.bwbroker.raft.replica.GroupMessage.Response;
 import io.bwbroker.raft.replica.GroupMessage.TermEnds;
@@ -50,6 +54,10 @@ final class MessageCodec {
     private static final byte TRANSFER_PROGRESS_EXTENSION = 6;
     private static final byte COMMIT_REPORT_EXTENSION = 7;
     private static final byte CLOCK_REPORT_EXTENSION = 9;
+    private static final byte KEEP_ALIVE_EXTENSION = 10;
+    private static final byte PADDING_REQUEST_EXTENSION = 11;
+    private static final byte PADDING_EXTENSION = 12;
+    private static final byte FASTER_MEMBER_EXTENSION = 13;
     private static final byte FIRST_LIVE_TERM_EXTENSION = 80;
     /** That of the previous release, whose chunk requests end before this field, and which ignores it. */
     private static final int UNANNOUNCED_FORMAT_VERSION = 4;
@@ -83,6 +91,23 @@ final class MessageCodec {
                         .putInt(report.lossCount());
             case TransferProgress progress ->
                 header.encode(MAX_FIXED_BYTES).put(HEARTBEAT).put(TRANSFER_PROGRESS_EXTENSION);
+            case KeepAlive keepAlive ->
+                header.encode(MAX_FIXED_BYTES).put(HEARTBEAT).put(KEEP_ALIVE_EXTENSION);
+            case PaddingRequest request ->
+                header.encode(MAX_FIXED_BYTES)
+                        .put(HEARTBEAT)
+                        .put(PADDING_REQUEST_EXTENSION)
+                        .putInt(request.byteCount());
+            case Padding padding ->
+                header.encode(MAX_FIXED_BYTES + padding.byteCount())
+                        .put(HEARTBEAT)
+                        .put(PADDING_EXTENSION)
+                        .put(new byte[padding.byteCount()]);
+            case FasterMember report ->
+                header.encode(MAX_FIXED_BYTES)
+                        .put(HEARTBEAT)
+                        .put(FASTER_MEMBER_EXTENSION)
+                        .putInt(report.memberIndex());
             case CommitReport report ->
                 header.encode(MAX_FIXED_BYTES)
                         .put(HEARTBEAT)
@@ -183,6 +208,10 @@ final class MessageCodec {
             case HEALTH_REPORT_EXTENSION ->
                 new HealthReport(decodeBits(input), input.getInt(), input.getInt(), input.getInt());
             case TRANSFER_PROGRESS_EXTENSION -> new TransferProgress();
+            case KEEP_ALIVE_EXTENSION -> new KeepAlive();
+            case PADDING_REQUEST_EXTENSION -> new PaddingRequest(input.getInt());
+            case PADDING_EXTENSION -> new Padding(input.remaining());
+            case FASTER_MEMBER_EXTENSION -> new FasterMember(input.getInt());
             case COMMIT_REPORT_EXTENSION ->
                 new CommitReport(new LogPosition(input.getLong(), input.getInt()), input.getLong());
             case CLOCK_REPORT_EXTENSION ->

@@ -59,6 +59,20 @@ record MessageHeader(
         return electable && diskState == DiskState.COMPLETE;
     }
 
+    MessageHeader withWallClockMs(long newWallClockMs) {
+        return new MessageHeader(
+                term,
+                leaderIndex,
+                leading,
+                diskState,
+                electable,
+                newWallClockMs,
+                highWatermark,
+                resyncOffset,
+                lagMs,
+                records);
+    }
+
     /** Returns a buffer that holds this header and has space for {@code bodyBytes} more. */
     ByteBuffer encode(int bodyBytes) {
         ByteBuffer output = ByteBuffer.allocate(FIXED_BYTES + records.size() * Progress.BYTES + bodyBytes);

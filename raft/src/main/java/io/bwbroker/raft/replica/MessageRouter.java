@@ -5,11 +5,15 @@ import io.bwbroker.raft.replica.GroupMessage.ChunkRequest;
 import io.bwbroker.raft.replica.GroupMessage.ChunkResponse;
 import io.bwbroker.raft.replica.GroupMessage.ClockReport;
 import io.bwbroker.raft.replica.GroupMessage.CommitReport;
+import io.bwbroker.raft.replica.GroupMessage.FasterMember;
 import io.bwbroker.raft.replica.GroupMessage.FirstLiveTerm;
 import io.bwbroker.raft.replica.GroupMessage.HealthReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
+import io.bwbroker.raft.replica.GroupMessage.KeepAlive;
 import io.bwbroker.raft.replica.GroupMessage.LossProbe;
 import io.bwbroker.raft.replica.GroupMessage.LossReport;
+import io.bwbroker.raft.replica.GroupMessage.Padding;
+import io.bwbroker.raft.replica.GroupMessage.PaddingRequest;
 import io.bwbroker.raft.replica.GroupMessage.Request;
 import io.bwbroker.raft.replica.GroupMessage.Response;
 import io.bwbroker.raft.replica.GroupMessage.TermEnds;
@@ -38,6 +42,7 @@ record MessageRouter(
         ForkDetector forks,
         HealthMonitor healthMonitor,
         HealthReporter healthReporter,
+        UplinkMonitor uplinkMonitor,
         LossCounters lossCounters,
         TermHistory termHistory,
         FetchScheduler fetches,
@@ -83,6 +88,9 @@ record MessageRouter(
         if (header.leading() || quorum.isLeader()) {
             clock.recordPeerLag(header.lagMs());
         }
+        if (senderIndex == engine.getFollowedIndex()) {
+            uplinkMonitor.handleMessageOfLeader(senderIndex, header);
+        }
         // A pattern switch is slow without the C2 compiler.
         if (message instanceof Request request) {
             handleRequest(senderIndex, request, senderDiskLost ? DiskState.LOST : header.diskState());
@@ -123,12 +131,32 @@ record MessageRouter(
             }
         } else if (message instanceof TransferProgress) {
             exporter.extendDeadlines(senderIndex);
-            if (quorum.isLeader()
-                    && header.term() == quorum.epoch()
-                    && countsTowardMajority(senderIndex, header.diskState())) {
-                engine.recordFollowerContact(senderIndex);
+            transfer.recordProgress(senderIndex);
+            recordFollowerContact(senderIndex, header);
+        } else if (message instanceof KeepAlive) {
+            recordFollowerContact(senderIndex, header);
+            if (isFollowedLeader(senderIndex, header)) {
+                engine.restartFetchTimeout();
             }
+        } else if (message instanceof PaddingRequest request) {
+            uplinkMonitor.handlePaddingRequest(senderIndex, request);
+        } else if (message instanceof Padding padding) {
+            uplinkMonitor.handlePadding(senderIndex, padding);
+        } else if (message instanceof FasterMember report) {
+            uplinkMonitor.handleReport(senderIndex, header, report);
         }
+    }
+
+    private void recordFollowerContact(int senderIndex, MessageHeader header) {
+        if (quorum.isLeader()
+                && header.term() == quorum.epoch()
+                && countsTowardMajority(senderIndex, header.diskState())) {
+            engine.recordFollowerContact(senderIndex);
+        }
+    }
+
+    private boolean isFollowedLeader(int memberIndex, MessageHeader header) {
+        return engine.getFollowedIndex() == memberIndex && header.leading();
     }
 
     /** {@code termEnds} precedes a snapshot, which would replace this member's log. */
@@ -155,7 +183,7 @@ record MessageRouter(
     @Override
     public void handlePartialMessage(int senderIndex) {
         MessageHeader header = links.getLastHeader(senderIndex);
-        if (engine.getFollowedIndex() == senderIndex && header != null && header.leading()) {
+        if (header != null && isFollowedLeader(senderIndex, header)) {
             engine.restartFetchTimeout();
         }
         importer.handlePartialMessage(senderIndex);

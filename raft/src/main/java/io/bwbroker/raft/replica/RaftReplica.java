@@ -122,6 +122,7 @@ public final class RaftReplica implements Replica {
                 forks,
                 healthMonitor,
                 healthReporter,
+                new UplinkMonitor(environment, clock, engine, links, transfer),
                 lossCounters,
                 termHistory,
                 fetches,
@@ -165,9 +166,22 @@ public final class RaftReplica implements Replica {
         return remainingNanos > 0 ? remainingNanos : pollComponents();
     }
 
+    /**
+     * Keeps the other members from timing this one out. Another thread calls it while the state thread is too busy to
+     * {@link #poll}.
+     */
+    public void sendKeepAlives() {
+        links.sendKeepAlives();
+    }
+
     /** Returns the least time that {@link Pacer} currently asks the state thread to leave between two reads of its sockets. */
     public long getReadIntervalNanos() {
         return proposer.getReadIntervalNanos();
+    }
+
+    /** Returns whether the state thread has recently stalled, as it does when it is overloaded or starved. */
+    public boolean isLagging() {
+        return clock.getLocalLagMs() >= ReplicaClock.LAG_UNIT_MS / 2;
     }
 
     /** Returns the latest delay that {@link Pacer} has chosen for an entry. */

@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -259,7 +260,14 @@ public final class SimulatedGroup<M extends StateMachine> {
         network.setRoundTripMs(roundTripMs);
     }
 
-    void setBandwidthKbps(long kbps) {
-        network.setBandwidthKbps(kbps);
+    /** Limits the connections that {@code isLimited} selects by their sender and receiver. */
+    void setBandwidthKbps(long kbps, BiPredicate<Integer, Integer> isLimited) {
+        for (int fromIndex = 0; fromIndex < getMemberCount(); fromIndex++) {
+            for (int toIndex = 0; toIndex < getMemberCount(); toIndex++) {
+                if (isLimited.test(fromIndex, toIndex)) {
+                    network.setBandwidthKbps(fromIndex, toIndex, kbps);
+                }
+            }
+        }
     }
 }

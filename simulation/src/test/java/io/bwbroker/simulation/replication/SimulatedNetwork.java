@@ -25,9 +25,9 @@ final class SimulatedNetwork {
     private final double[] lossRates;
     private final double[] inboundLossRates;
     private final long[][] retransmitCounts;
+    private final long[][] nanosPerByte;
     private long messageCount;
     private long roundTripMs;
-    private long nanosPerByte;
 
     SimulatedNetwork(int memberCount, Scheduler scheduler, Random random) {
         this.scheduler = scheduler;
@@ -36,6 +36,7 @@ final class SimulatedNetwork {
         blocked = new boolean[memberCount][memberCount];
         lossRates = new double[memberCount];
         inboundLossRates = new double[memberCount];
+        nanosPerByte = new long[memberCount][memberCount];
         retransmitCounts = new long[memberCount][memberCount];
     }
 
@@ -64,9 +65,8 @@ final class SimulatedNetwork {
         roundTripMs = value;
     }
 
-    /** Limits each direction of each connection. */
-    void setBandwidthKbps(long kbps) {
-        nanosPerByte = 8_000_000 / kbps;
+    void setBandwidthKbps(int fromIndex, int toIndex, long kbps) {
+        nanosPerByte[fromIndex][toIndex] = 8_000_000 / kbps;
     }
 
     long getRoundTripMs() {
@@ -153,13 +153,20 @@ final class SimulatedNetwork {
                 ByteBuffer copy =
                         ByteBuffer.allocate(message.remaining()).put(message).flip();
                 int remainingBytes = copy.remaining();
-                for (; nanosPerByte > 0 && remainingBytes > TLS_RECORD_BYTES; remainingBytes -= TLS_RECORD_BYTES) {
+                for (;
+                        socket.getNanosPerByte() > 0 && remainingBytes > TLS_RECORD_BYTES;
+                        remainingBytes -= TLS_RECORD_BYTES) {
                     socket.addBusyTime(TLS_RECORD_BYTES);
                     socket.transmit(socket.peer::receivePart);
                 }
                 socket.addBusyTime(remainingBytes);
                 socket.transmit(() -> socket.peer.receive(copy));
             }
+        }
+
+        @Override
+        public void sendConcurrently(int memberIndex, ByteBuffer message) {
+            send(memberIndex, message);
         }
 
         @Override
@@ -224,7 +231,11 @@ final class SimulatedNetwork {
         }
 
         void addBusyTime(int byteCount) {
-            busyUntilNanos = Math.max(busyUntilNanos, scheduler.getNowNanos()) + byteCount * nanosPerByte;
+            busyUntilNanos = Math.max(busyUntilNanos, scheduler.getNowNanos()) + byteCount * getNanosPerByte();
+        }
+
+        long getNanosPerByte() {
+            return nanosPerByte[owner.process.getIndex()][peerIndex];
         }
 
         void transmit(Runnable delivery) {
