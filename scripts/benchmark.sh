@@ -1,8 +1,9 @@
 # shellcheck shell=bash
 # Sourced by the benchmarks of load. It changes to a temporary directory, whose federation it stops and deletes on exit.
-# They need jq. BASE_PORT selects the federation's ports, and LAUNCHER the bwbroker that runs the nodes.
+# They need curl and jq. BASE_PORT selects the federation's ports, and LAUNCHER the bwbroker that runs the nodes.
 
-generator=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/../bwbroker
+scripts=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
+generator=$scripts/../bwbroker
 launcher=$(readlink -f "${LAUNCHER:-$generator}")
 cd "$(mktemp -d)" || exit
 trap '"$launcher" cluster down --dir federation >/dev/null; rm -rf "$PWD"' EXIT
@@ -21,6 +22,27 @@ run_on_node_cpus() {
 
 start_federation() {
   run_on_node_cpus "$launcher" cluster up --dir federation --topology topology.json --base-port "${BASE_PORT:-10000}" >/dev/null
+}
+
+# Arguments: a domain, and a jq filter of its entry in the manifest.
+query_domain() { jq -r --arg id "$1" ".domains[] | select(.id == \$id) | $2" federation/cluster.json; }
+
+# Arguments: a domain, the index of its node, and a path.
+call_node() { curl -fsS --cacert "$(query_domain "$1" .ca_file)" "$(query_domain "$1" ".nodes[$2].url")$3"; }
+
+# Argument: a domain. Restarts its nodes as `bwbroker node`, each once the previous one is ready.
+restart_domain() {
+  local index pid
+  for index in $(query_domain "$1" '.nodes | keys[]'); do
+    pid=$(<"$(query_domain "$1" ".nodes[$index].pid_file")")
+    kill "$pid"
+    timeout 30 tail --pid="$pid" -s 0.1 -f /dev/null
+    "$launcher" node --config "$(query_domain "$1" ".nodes[$index].command[-1]")" >>restarted.log 2>&1 &
+    until [[ $(call_node "$1" "$index" /v1/status 2>/dev/null | jq .ready) == true ]]; do
+      kill -0 $!
+      sleep 0.1
+    done
+  done
 }
 
 # Arguments: the customer, and options of `bwbroker bench`. Prints its JSON report, which counts the failed calls behind

@@ -85,8 +85,16 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Spread the preloaded feeds over N future weekends instead of starting them now.")
     private int weekendCount;
 
+    @Option(
+            names = "--distinct-times",
+            description = "Start those feeds at any second of these weeks, which needs the most heap.")
+    private boolean distinctTimes;
+
     @Option(names = "--idle", paramLabel = "S", description = "Send nothing for S seconds before each burst.")
     private int idleS;
+
+    @Option(names = "--await-input", description = "Read a line from standard input before each burst.")
+    private boolean awaitsInput;
 
     @Option(names = "--start-offset", paramLabel = "S", description = "Start the bursts' feeds S seconds from now.")
     private int startOffsetS;
@@ -187,12 +195,15 @@ public final class BenchCommand implements Callable<Integer> {
                 benchmark.warmUpGenerator();
             }
             if (preloadCount > 0) {
-                var feeds = new FeedGenerator.Options(seed, uniform, bandwidthScale, null, weekendCount);
+                var feeds = new FeedGenerator.Options(seed, uniform, bandwidthScale, null, weekendCount, distinctTimes);
                 preload = benchmark.runPreload(mix, feeds, preloadCount, preloadConcurrency);
             }
             int firstWindow = ThreadLocalRandom.current().nextInt(WINDOW_COUNT);
             for (int index = 0; durationS > 0 && index < ratesPerS.length; index++) {
                 Thread.sleep(Duration.ofSeconds(idleS));
+                if (awaitsInput) {
+                    IO.readln();
+                }
                 Instant start = chooseStart((firstWindow + index) % WINDOW_COUNT);
                 var feeds = new FeedGenerator.Options(seed + index + 1, uniform, bandwidthScale, start, 0);
                 bursts.add(benchmark.runBurst(mix, feeds, ratesPerS[index], Duration.ofSeconds(durationS)));

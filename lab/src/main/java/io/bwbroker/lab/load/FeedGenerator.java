@@ -43,13 +43,19 @@ public final class FeedGenerator implements Supplier<LoadCall> {
      * @param bandwidthScale multiplies each feed's bandwidth
      * @param start the start of every feed; null for the time of the request
      * @param weekendCount if positive, the feeds start during that many future weekends instead
+     * @param distinctTimes the feeds start at any second of those weeks, so that few share a point of a calendar
      */
     public record Options(
             long seed,
             boolean uniform,
             double bandwidthScale,
             @Nullable Instant start,
-            int weekendCount) {
+            int weekendCount,
+            boolean distinctTimes) {
+        public Options(long seed, boolean uniform, double bandwidthScale, @Nullable Instant start, int weekendCount) {
+            this(seed, uniform, bandwidthScale, start, weekendCount, false);
+        }
+
         public static Options createDefault(long seed) {
             return new Options(seed, false, 1, null, 0);
         }
@@ -105,6 +111,10 @@ public final class FeedGenerator implements Supplier<LoadCall> {
     }
 
     private Instant drawWeekendKickoff() {
+        if (options.distinctTimes()) {
+            return firstKickoff.plusSeconds(
+                    random.nextLong(Duration.ofDays(7L * options.weekendCount()).toSeconds()));
+        }
         return firstKickoff
                 .plus(Duration.ofDays(7L * random.nextInt(options.weekendCount())))
                 .plus(Duration.ofMinutes((long) KICKOFF_STEP_MINUTES * random.nextInt(KICKOFF_STEP_COUNT)));
