@@ -67,5 +67,5 @@ class CarrierCommandTest(unittest.TestCase):
         with pause_nodes(self.cluster.list_nodes("b")):
             self.node.start_process()
             self.wait_for_state("recovering")
-            self.run_carrier(0, "resume", "--force", "--wait", "0")
+            self.run_carrier(0, "resume", "--force", "--abandon-deposits", "--wait", "0")
             self.assertIn("may lack entries", self.run_carrier(0, "statement"))

@@ -57,6 +57,14 @@ class DataLossTestCase(unittest.TestCase):
     def wait_for_state(self, domain_id: str, state: str) -> None:
         wait_until(f"domain={domain_id} is {state}", lambda: self.get_recovery(domain_id)["state"] == state, 30)
 
+    def wait_for_witnesses(self, *witness_ids: str) -> None:
+        def list_witnesses() -> list[tuple[str, str, str]]:
+            report = call_operator(self.origin, "GET", "witnesses").body
+            return [(row["domain"], row["role"], row["state"]) for row in report["witnesses"]]
+
+        expected = [(witness_id, "member", "current") for witness_id in witness_ids]
+        wait_until(f"the witnesses of a are {witness_ids}", lambda: list_witnesses() == expected, 30)
+
     def count_events(self, event_type: str) -> int:
         return sum(event["type"] == event_type for event in read_events(self.origin, "jelvane"))
 

@@ -1,4 +1,4 @@
-"""What only one domain knows survives its restore, because its neighbours keep its deposits."""
+"""What only one domain knows survives its restore, because its witnesses keep its deposits."""
 
 from acceptance.api import Response
 from acceptance.cluster import start_processes
@@ -95,6 +95,7 @@ class DepositTest(DataLossTestCase):
             confirmed = self.put_until_final("plain", destination="site-d")
             self.assertEqual((confirmed_group.status, confirmed.status), (201, 201))
             self.cluster.list_nodes("d")[0].kill_process()
+            self.wait_for_witnesses("b")
         wait_until(
             "a has scanned b",
             lambda: {"b": "recovered", "d": "unheard"}
@@ -105,10 +106,13 @@ class DepositTest(DataLossTestCase):
 
         # b has returned the deposit of the group, but a plain reservation has none.
         self.assertEqual(self.origin.send_once("PUT", "/v1/groups/match", self.token, group).status, 503)
-        self.assertEqual(self.put_until_final("plain", destination="site-d").status, 409)
+        plain = self.create_body(destination="site-d")
+        self.assertEqual(self.origin.send_once("PUT", "/v1/reservations/plain", self.token, plain).status, 503)
+        self.assertEqual(self.origin.send_once("DELETE", "/v1/reservations/unknown", self.token).status, 503)
+        self.assertEqual(self.put_until_final("large", mbps=200_000).status, 409)
         start_processes(self.cluster.list_nodes("d"))
         self.assertEqual(self.call_origin("PUT", "groups/match", group).body, confirmed_group.body)
-        wait_until("the plain reservation is back", lambda: self.put_once("plain", destination="site-d").status == 201)
+        self.assertEqual(self.put_until_final("plain", destination="site-d").body, confirmed.body)
 
 
 class LostRetryTest(DataLossTestCase):
@@ -122,6 +126,7 @@ class LostRetryTest(DataLossTestCase):
             expected = self.put_until_final("match").body
             (transit,) = self.cluster.list_nodes(expected["hops"][1]["domain"])
             transit.kill_process()
+            self.wait_for_witnesses(*{"b", "d"} - {expected["hops"][1]["domain"]})
         wait_until(
             "a has scanned the other neighbour",
             lambda: "recovered" in [row["state"] for row in self.get_recovery("a")["neighbours"]],

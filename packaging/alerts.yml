@@ -45,6 +45,31 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Domain {{ $labels.domain }} has not finished its recovery from the neighbours."
+      - alert: BwbrokerNoWitnessQuorum
+        expr: max by (domain) (bwbroker_witness_quorum) == 0 and on (domain) bwbroker_neighbour_connected
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Domain {{ $labels.domain }} answers without its witnesses, so a loss of its disks would lose answers."
+      - alert: BwbrokerWitnessNotCurrent
+        expr: max by (domain, witness) (bwbroker_witness_current) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The witness {{ $labels.witness }} of {{ $labels.domain }} has not been current for 5 minutes."
+      - alert: BwbrokerBackupOld
+        expr: time() - max by (domain) (bwbroker_last_backup_timestamp_seconds) > 26 * 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Domain {{ $labels.domain }} has recorded no backup for 26 hours."
+      - alert: BwbrokerBackupLeavingWindow
+        expr: >-
+          2 * max by (domain) (bwbroker_last_backup_timestamp_seconds)
+          < time() + max by (domain) (bwbroker_witness_window_start_timestamp_seconds > 0)
+        labels: {severity: critical}
+        annotations:
+          summary: "The last backup of {{ $labels.domain }} is older than half of a witness's window. Take a new one."
       - alert: BwbrokerCertificateExpiring
         expr: bwbroker_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

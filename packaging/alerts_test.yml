@@ -22,10 +22,25 @@ tests:
       - {series: 'bwbroker_is_leader{domain="restored", instance="t1"}', values: 1x10}
       - {series: 'bwbroker_domain_suspended{domain="restored", instance="t1"}', values: 1x10}
       - {series: 'bwbroker_domain_recovery_incomplete{domain="restored", instance="t1"}', values: 1x10}
+      - {series: 'bwbroker_witness_quorum{domain="healthy"}', values: 1x10}
+      - {series: 'bwbroker_neighbour_connected{domain="healthy", neighbour="w"}', values: 1x10}
+      - {series: 'bwbroker_witness_current{domain="healthy", witness="w"}', values: 1x10}
+      - {series: 'bwbroker_last_backup_timestamp_seconds{domain="healthy"}', values: 0+60x10}
+      - {series: 'bwbroker_witness_window_start_timestamp_seconds{domain="healthy", witness="w"}', values: 0+30x10}
+      - {series: 'bwbroker_witness_quorum{domain="without-neighbours"}', values: 0x10}
+      - {series: 'bwbroker_witness_quorum{domain="isolated"}', values: 0x10}
+      - {series: 'bwbroker_witness_current{domain="isolated", witness="x"}', values: 0x10}
+      - {series: 'bwbroker_last_backup_timestamp_seconds{domain="neglected"}', values: -100000x10}
+      - {series: 'bwbroker_last_backup_timestamp_seconds{domain="busy"}', values: 200x10}
+      - {series: 'bwbroker_witness_window_start_timestamp_seconds{domain="busy", witness="w"}', values: 100x10}
     promql_expr_test:
       - expr: count by (alertname, domain) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples:
+          - {labels: '{alertname="BwbrokerNoWitnessQuorum", domain="isolated"}', value: 1}
+          - {labels: '{alertname="BwbrokerWitnessNotCurrent", domain="isolated"}', value: 1}
+          - {labels: '{alertname="BwbrokerBackupOld", domain="neglected"}', value: 1}
+          - {labels: '{alertname="BwbrokerBackupLeavingWindow", domain="busy"}', value: 1}
           - {labels: '{alertname="BwbrokerDomainSuspended", domain="restored"}', value: 1}
           - {labels: '{alertname="BwbrokerDomainRecoveryIncomplete", domain="restored"}', value: 1}
           - {labels: '{alertname="BwbrokerOldHold", domain="stalled"}', value: 1}

@@ -584,8 +584,51 @@ paths:
           description: The domain admits new reservations.
           content: {application/json: {schema: {$ref: "#/components/schemas/Recovery"}}}
         "409":
-          description: A neighbour is not recovered, and `force` is not set.
+          description: A neighbour is not recovered, and `force` is not set. Or deposits are missing, and `abandon_deposits` is not set.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/witnesses:
+    get:
+      operationId: getWitnesses
+      tags: [operator]
+      summary: Show the neighbours that store the domain's deposits
+      responses:
+        "200":
+          description: The witnesses.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Witnesses"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: pinWitnesses
+      tags: [operator]
+      summary: Choose the witnesses
+      description: The answer does not wait until the new witnesses have caught up.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/WitnessesRequest"}}}
+      responses:
+        "200":
+          description: The witnesses.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Witnesses"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/last-backup:
+    put:
+      operationId: recordBackup
+      tags: [operator]
+      summary: Record the time of a backup that is stored safely
+      description: "`bwbroker carrier backup` calls it. An earlier time than the recorded one changes nothing."
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/LastBackupRequest"}}}
+      responses:
+        "200":
+          description: The witnesses.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Witnesses"}}}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
@@ -1757,6 +1800,7 @@ components:
       type: object
       additionalProperties: false
       properties:
+        abandon_deposits: {type: boolean, description: Gives up the deposits that the witnesses have not returned or have dropped.}
         force:
           type: boolean
           description: Admit although a neighbour is not recovered. Its capacity may then be sold twice.
@@ -1773,6 +1817,16 @@ components:
         configuration_lost:
           type: boolean
           description: A neighbour has seen changes of the configuration that the suspended domain no longer has.
+        follows_restore:
+          type: boolean
+          description: A restore, rather than a rollback, has suspended the domain.
+        awaited_witnesses:
+          type: array
+          description: The witnesses that have not answered, while too few others have.
+          items: {type: string}
+        deposits_missing_until:
+          $ref: "#/components/schemas/Time"
+          description: The witnesses have dropped deposits from after the backup until this time.
         blocked_links:
           type: array
           description: The links that are not sold during the time of a record that cannot be applied yet.
@@ -1789,6 +1843,43 @@ components:
           type: array
           description: Up to 100 records that cannot be applied or verified.
           items: {$ref: "#/components/schemas/RecoveryConflict"}
+    Witnesses:
+      type: object
+      additionalProperties: true
+      required: [has_quorum, witnesses, pinned, absent_neighbours]
+      properties:
+        has_quorum: {type: boolean, description: Enough witnesses are current for an answer to survive the loss of the domain's disks.}
+        witnesses: {type: array, items: {$ref: "#/components/schemas/Witness"}}
+        pinned: {type: array, items: {type: string}, description: The operator's choice.}
+        absent_neighbours: {type: array, items: {type: string}, description: A restart does not wait for these.}
+        last_backup: {$ref: "#/components/schemas/Time"}
+    Witness:
+      type: object
+      additionalProperties: true
+      required: [domain, role, state]
+      properties:
+        domain: {type: string}
+        role: {type: string, enum: [member, joining, leaving]}
+        state: {type: string, enum: [current, catching_up, stalled, disconnected]}
+        window_bytes: {type: integer, format: int64}
+        max_window_bytes: {type: integer, format: int64}
+        window_start: {$ref: "#/components/schemas/Time", description: The witness has dropped the deposits until this time.}
+    WitnessesRequest:
+      type: object
+      additionalProperties: false
+      required: [pinned]
+      properties:
+        pinned:
+          type: array
+          maxItems: 3
+          items: {type: string}
+          description: The only neighbours that may be witnesses. With none, the domain chooses among all.
+    LastBackupRequest:
+      type: object
+      additionalProperties: false
+      required: [time]
+      properties:
+        time: {$ref: "#/components/schemas/RequestTime", description: The time in the backup's header.}
     RecoveryNeighbour:
       type: object
       additionalProperties: true

@@ -2,6 +2,7 @@ package io.bwbroker.cli.carrier;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.bwbroker.cli.support.CommandException;
+import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.OperatorClient;
 import io.bwbroker.node.backup.Backup;
 import io.bwbroker.node.backup.OfflineBackup;
@@ -14,6 +15,8 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -63,11 +66,23 @@ final class BackupCommand implements Callable<Integer> {
                 Files.move(partialFile, file);
                 DurableFiles.syncPath(directory);
                 System.out.println("Wrote " + file + ". " + VerifyBackupCommand.describeBackup(backup));
+                if (dataDirectory == null) {
+                    recordBackup(Instant.ofEpochSecond(backup.getHeader().timeS()));
+                }
             }
         } finally {
             Files.deleteIfExists(partialFile);
         }
         return 0;
+    }
+
+    /** The file is complete, so a failure here only leaves the metric of the backup's age out of date. */
+    private void recordBackup(Instant time) {
+        try {
+            carrier.call("PUT", "last-backup", Map.of("time", time.toString()));
+        } catch (BrokerException failure) {
+            System.err.println("The domain has not recorded the time of this backup: " + failure.getMessage());
+        }
     }
 
     private void downloadBackup(OutputStream output) {

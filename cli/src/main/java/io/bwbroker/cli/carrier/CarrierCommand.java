@@ -32,7 +32,8 @@ import picocli.CommandLine.Parameters;
             BackupCommand.class,
             VerifyBackupCommand.class,
             RestoreCommand.class,
-            ResumeCommand.class
+            ResumeCommand.class,
+            WitnessesCommand.class
         })
 public final class CarrierCommand {
     static final String DESCRIPTOR_REMINDER = "The descriptor has changed: send it to the other carriers.";

@@ -36,8 +36,14 @@ final class ResumeCommand implements Callable<Integer> {
     @Option(
             names = "--force",
             description =
-                    "Admits at once. The capacity of a neighbour that is not recovered may be sold twice, and a retry charged twice.")
+                    "Admits without the neighbours that are not recovered, whose capacity may be sold twice. It still needs a quorum of the witnesses.")
     private boolean force;
+
+    @Option(
+            names = "--abandon-deposits",
+            description =
+                    "Gives up the deposits that the witnesses have not returned or have dropped. Their refusals, revisions, outages and reservations within the domain are lost for good.")
+    private boolean abandonsDeposits;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -47,16 +53,30 @@ final class ResumeCommand implements Callable<Integer> {
         try (OperatorClient operator = carrier.openOperator()) {
             Poller.Source<JsonNode> reports = () -> operator.call("GET", "/v1/domain/recovery", null);
             JsonNode initial = reports.readValue();
-            JsonNode before = force
-                    ? initial
-                    : new Poller(Duration.ofSeconds(timeoutS), POLL_INTERVAL_MS)
-                            .pollValue(reports, report -> !isRecovering(report) && !awaitsNeighbour(report));
+            JsonNode before =
+                    new Poller(Duration.ofSeconds(timeoutS), POLL_INTERVAL_MS).pollValue(reports, this::endsWait);
             checkConfigurationLoss(initial, before);
             if (isRecovering(before) && !force) {
                 throw new CommandException("the domain has not recovered: " + String.join("; ", listProblems(before))
                         + ". Repeat the command, or add --force to risk selling that capacity twice");
             }
-            JsonNode after = operator.call("POST", "/v1/domain/resume", Map.of("force", force));
+            String missingDeposits = describeMissingDeposits(before);
+            if (!missingDeposits.isEmpty() && !abandonsDeposits) {
+                throw new CommandException(
+                        missingDeposits
+                                + ". Without them the domain forgets refusals, revisions, outages, credits of write-offs and reservations"
+                                + " within itself, and their retries can get other answers. Add --abandon-deposits to accept that for good");
+            }
+            // A node of the previous release rejects the second field.
+            JsonNode after = operator.call(
+                    "POST",
+                    "/v1/domain/resume",
+                    missingDeposits.isEmpty()
+                            ? Map.of("force", force)
+                            : Map.of("force", force, "abandon_deposits", true));
+            if (!missingDeposits.isEmpty()) {
+                System.out.println("Abandoned: " + missingDeposits + ". Take a new backup.");
+            }
             listProblems(awaitsNeighbour(before) ? before : after)
                     .forEach(problem -> System.out.println("Not recovered: " + problem + "."));
             if (before.path("configuration_lost").asBoolean()) {
@@ -82,9 +102,37 @@ final class ResumeCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** Throws if {@code initial} shows only a restart, and {@code latest} a lost configuration, which the operator cannot have repeated. */
+    private boolean endsWait(JsonNode report) {
+        if (!force) {
+            return !isRecovering(report) && !awaitsNeighbour(report);
+        }
+        return !isRecovering(report)
+                || abandonsDeposits
+                || report.path("awaited_witnesses").isEmpty();
+    }
+
+    /** Returns the empty string if the suspended domain lacks no deposit. */
+    static String describeMissingDeposits(JsonNode report) {
+        List<String> causes = new ArrayList<>();
+        if (isRecovering(report)) {
+            report.path("awaited_witnesses")
+                    .forEach(id -> causes.add("the witness " + id.asText() + " has not returned its deposits"));
+        }
+        if (report.has("deposits_missing_until")) {
+            causes.add("the witnesses have dropped deposits from after the backup until "
+                    + report.path("deposits_missing_until").asText());
+        }
+        return String.join("; ", causes);
+    }
+
+    /**
+     * Throws if {@code latest} shows a lost configuration that {@code initial} does not, because the operator cannot have repeated it. After a
+     * restore the operator knows that the changes since the backup are lost.
+     */
     static void checkConfigurationLoss(JsonNode initial, JsonNode latest) {
-        if (awaitsNeighbour(initial) && latest.path("configuration_lost").asBoolean()) {
+        if (latest.path("configuration_lost").asBoolean()
+                && !initial.path("configuration_lost").asBoolean()
+                && !latest.path("follows_restore").asBoolean()) {
             throw new CommandException(
                     "the domain stays suspended, because a neighbour has shown that changes of the configuration were lost."
                             + " Repeat any revocation or other change, and then this command");

@@ -3,7 +3,7 @@ package io.bwbroker.cli.carrier;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.client.Json;
 import org.junit.jupiter.api.Test;
@@ -11,20 +11,21 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ResumeCommandTest {
-    @Test
-    void failsIfTheWaitAfterARestartRevealsALostConfiguration() {
+    @ParameterizedTest
+    @CsvSource({"awaiting_neighbour", "recovering"})
+    void failsIfTheWaitRevealsALostConfiguration(String initialState) {
         assertThatThrownBy(() -> ResumeCommand.checkConfigurationLoss(
-                        createReport("awaiting_neighbour", false), createReport("awaiting_resume", true)))
+                        createReport(initialState, false), createReport("awaiting_resume", true)))
                 .isInstanceOf(CommandException.class)
                 .hasMessageContaining("stays suspended");
     }
 
-    /** The known issue recovery-51: after a rollback this must throw, because the initial report did not show the loss. */
     @Test
-    void expectedFailureAcceptsALostConfigurationThatTheWaitForARecoveryReveals() {
+    void acceptsTheLostConfigurationOfARestore() {
         assertThatNoException()
                 .isThrownBy(() -> ResumeCommand.checkConfigurationLoss(
-                        createReport("recovering", false), createReport("awaiting_resume", true)));
+                        createReport("recovering", false),
+                        createReport("awaiting_resume", true).put("follows_restore", true)));
     }
 
     @ParameterizedTest
@@ -35,7 +36,7 @@ class ResumeCommandTest {
                         createReport(initialState, isLost), createReport(latestState, isLost)));
     }
 
-    private static JsonNode createReport(String state, boolean isConfigurationLost) {
+    private static ObjectNode createReport(String state, boolean isConfigurationLost) {
         return Json.MAPPER.createObjectNode().put("state", state).put("configuration_lost", isConfigurationLost);
     }
 }

@@ -11,7 +11,7 @@ import java.util.Properties;
  * @param targetDelayMs the queueing delay in the domains of a path that a window allows
  * @param maxLiveReservations the number of holds and allocations in the calendars above which the domain refuses
  * @param horizonIntervalMs the interval at which the leader logs the verified time and prunes the calendars
- * @param maxDepositBytes the size of one neighbour's deposits from which the domain stores no more of them
+ * @param maxDepositBytes the size of one neighbour's deposits beyond which the domain drops the oldest
  */
 public record BrokerOptions(
         int shedThreshold, int targetDelayMs, int maxLiveReservations, long horizonIntervalMs, long maxDepositBytes) {

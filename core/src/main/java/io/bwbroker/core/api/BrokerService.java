@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls of customers and operators. The caller has authenticated them and calls on the state thread. Each callback
@@ -99,8 +100,20 @@ public interface BrokerService {
     /** Replies with the progress of the recovery from a restore or a rollback. */
     void getRecovery(Consumer<Reply<RecoveryReport>> callback);
 
-    /** Ends the suspension that follows a restore or a rollback. Without {@code force}, every neighbour must be recovered. */
-    void resumeAdmission(String actor, boolean force, Consumer<Reply<RecoveryReport>> callback);
+    /** Ends the suspension that follows a restore or a rollback. It fails if something is missing that {@code options} do not give up. */
+    void resumeAdmission(String actor, ResumeOptions options, Consumer<Reply<RecoveryReport>> callback);
+
+    void getWitnesses(Consumer<Reply<WitnessReport>> callback);
+
+    /** Restricts the witnesses to {@code neighbourIds}, unless that is empty. The reply does not wait for the change. */
+    void pinWitnesses(List<String> neighbourIds, Consumer<Reply<WitnessReport>> callback);
+
+    /** Records that the operator has stored a backup with the state of {@code timeMs}. */
+    void recordBackup(long timeMs, Consumer<Reply<WitnessReport>> callback);
+
+    /** Returns null unless this node leads. It may have been deposed. */
+    @Nullable
+    WitnessReport findLocalWitnessReport();
 
     /** Replicates a document of at most 256 KiB, replacing any of the same name. Replies once it is durable. */
     void storeDocument(String name, ByteString content, Consumer<Reply<Boolean>> callback);

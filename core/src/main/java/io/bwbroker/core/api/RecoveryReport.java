@@ -12,6 +12,9 @@ import java.util.Set;
  * @param resumedAtMs when the last suspension ended, or 0
  * @param incarnation changes with every loss of data that the domain notices; 0 before the first
  * @param configLost whether the suspended domain has lost changes of its configuration
+ * @param followsRestore whether a restore, rather than a rollback, has suspended the domain
+ * @param awaitedWitnesses the witnesses that have not answered, while too few others have
+ * @param missingDepositsUntilMs the witnesses have dropped deposits that the domain lacks until this time, or 0
  * @param conflicts the first of the records that cannot be applied or verified
  * @param blockedLinks the links that are not sold during the time of such a record
  */
@@ -21,6 +24,9 @@ public record RecoveryReport(
         long resumedAtMs,
         long incarnation,
         boolean configLost,
+        boolean followsRestore,
+        List<String> awaitedWitnesses,
+        long missingDepositsUntilMs,
         Map<String, NeighbourState> neighbours,
         List<Conflict> conflicts,
         List<String> blockedLinks) {

@@ -9,8 +9,10 @@ import io.bwbroker.core.api.NeighbourListener;
 import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.api.ResumeOptions;
 import io.bwbroker.core.api.StateMachine;
 import io.bwbroker.core.api.StateMachine.Urgency;
+import io.bwbroker.core.api.WitnessReport;
 import io.bwbroker.core.config.ConfigValidator;
 import io.bwbroker.core.disruption.NoticeSender;
 import io.bwbroker.core.disruption.OutageHandler;
@@ -29,9 +31,10 @@ import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.recovery.CallGuard;
 import io.bwbroker.core.recovery.RecoveryPhase;
 import io.bwbroker.core.recovery.RollbackGuard;
-import io.bwbroker.core.recovery.SessionTable;
 import io.bwbroker.core.recovery.StartupGate;
 import io.bwbroker.core.signalling.Participant;
+import io.bwbroker.core.signalling.SessionTable;
+import io.bwbroker.core.signalling.SignalFilter;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.ConfigChanges;
 import io.bwbroker.core.state.DomainState;
@@ -39,6 +42,7 @@ import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StateView;
 import io.bwbroker.core.state.StoreReader;
+import io.bwbroker.core.witness.Witnesses;
 import io.bwbroker.proto.BootstrapRecord;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
@@ -75,6 +79,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             ClockGuard clockGuard,
             PendingCalls calls,
             RollbackGuard recovery,
+            Witnesses witnesses,
             CallGuard guard,
             Participant participant,
             CustomerHandler customers,
@@ -189,6 +194,11 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                                     .setMacKeyLow(environment.createSecret())))
                     .markAwaited();
         }
+        RollbackGuard.dropOwnHoldsIfSuspended(state, log);
+        SignalFilter filter = (local, signal, active) ->
+                Objects.requireNonNull(leadership, "not the leader").recovery.interceptSignal(local, signal, active);
+        Origin origin = new Origin(
+                state, log, reader, scheduler, clockGuard, environment, options, filter, sessions.getFeatureLevels());
         RollbackGuard recovery = new RollbackGuard(
                 state,
                 log,
@@ -197,11 +207,12 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 clockGuard,
                 environment,
                 options,
+                origin,
                 sessions,
                 this::onDomainRecovered,
                 this::restartHandlers);
         CallGuard guard = recovery.getCallGuard();
-        Origin origin = recovery.getOrigin();
+        Witnesses witnesses = recovery.getWitnesses();
         CustomerHandler customers = origin.getCustomerHandler();
         BooleanSupplier admitting = () -> guard.hasReached(RecoveryPhase.ADMITTING);
         NoticeSender notices = new NoticeSender(
@@ -225,8 +236,9 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 log,
                 scheduler,
                 clockGuard,
-                new PendingCalls(log, scheduler, recovery.getDepositProgress()),
+                new PendingCalls(log, scheduler, witnesses.getReplicator()),
                 recovery,
+                witnesses,
                 guard,
                 origin.getParticipant(),
                 customers,
@@ -236,10 +248,11 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 notices,
                 outages,
                 terminations,
-                new EventFeeds(state, reader, scheduler, recovery.getPositionBarrier()));
+                new EventFeeds(state, reader, scheduler, witnesses.getReplicator()));
         runAsLeader(leader -> {
             clockGuard.start();
             leader.recovery.start(verified);
+            witnesses.getAbsences().start(this::onSignal);
         });
     }
 
@@ -290,6 +303,11 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     public void onSignal(String neighbourId, Signal signal) {
         Leadership leader = leadership;
         if (leader != null) {
+            if (signal.getBorderMessage().isEmpty()
+                    && leader.witnesses.getAbsences().deferSignal(neighbourId, signal)) {
+                leader.scheduler.runTasks();
+                return;
+            }
             if (signal.getType() == Signal.Type.DISRUPTED
                     || signal.getType() == Signal.Type.NOTED
                     || signal.getType() == Signal.Type.VERIFY) {
@@ -308,10 +326,12 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public void onSignals(String neighbourId, List<PeerSignal> signals) {
         runAsLeader(leader -> leader.participant.prefetchParticipations(signals));
+        boolean isDeferred =
+                leadership != null && leadership.witnesses.getAbsences().defersSignals(neighbourId);
         for (PeerSignal signal : signals) {
             // The hottest call, so it allocates no lambda for runAsLeader.
             Leadership leader = leadership;
-            if (leader != null && signal instanceof AttemptSignal plain && plain.isPlain()) {
+            if (leader != null && !isDeferred && signal instanceof AttemptSignal plain && plain.isPlain()) {
                 leader.participant.onAttemptSignal(neighbourId, plain);
                 leader.scheduler.runTasks();
             } else {
@@ -519,11 +539,42 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     }
 
     @Override
-    public void resumeAdmission(String actor, boolean force, Consumer<Reply<RecoveryReport>> callback) {
+    public void resumeAdmission(String actor, ResumeOptions resumeOptions, Consumer<Reply<RecoveryReport>> callback) {
         handleCall(callback, (leader, call) -> {
-            leader.recovery.resumeAdmission(actor, force);
+            leader.recovery.resumeAdmission(actor, resumeOptions);
             leader.recovery.runWhenResumed(
                     () -> call.completeAfterBarrier(new Reply.Success<>(leader.recovery.createReport())));
+        });
+    }
+
+    @Override
+    public void getWitnesses(Consumer<Reply<WitnessReport>> callback) {
+        handleWitnessCall(callback, _ -> {});
+    }
+
+    @Override
+    public void pinWitnesses(List<String> neighbourIds, Consumer<Reply<WitnessReport>> callback) {
+        handleWitnessCall(callback, leader -> {
+            leader.guard.checkPhase(RecoveryPhase.ADMITTING);
+            leader.witnesses.getSelector().pinWitnesses(neighbourIds);
+        });
+    }
+
+    @Override
+    public void recordBackup(long timeMs, Consumer<Reply<WitnessReport>> callback) {
+        handleWitnessCall(callback, leader -> leader.recovery.recordBackup(timeMs));
+    }
+
+    @Override
+    public @Nullable WitnessReport findLocalWitnessReport() {
+        return leadership == null ? null : leadership.witnesses.getSelector().createReport();
+    }
+
+    private void handleWitnessCall(Consumer<Reply<WitnessReport>> callback, Consumer<Leadership> change) {
+        handleCall(callback, (leader, call) -> {
+            change.accept(leader);
+            call.completeAfterBarrier(
+                    new Reply.Success<>(leader.witnesses.getSelector().createReport()));
         });
     }
 

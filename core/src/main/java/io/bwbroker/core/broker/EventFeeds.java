@@ -6,10 +6,10 @@ import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.migration.LegacyEvents;
 import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
-import io.bwbroker.core.recovery.PositionBarrier;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StoreReader;
+import io.bwbroker.core.witness.WitnessReplicator;
 import io.bwbroker.proto.Event;
 import java.util.HashMap;
 import java.util.List;
@@ -29,17 +29,17 @@ final class EventFeeds {
     private final DomainState state;
     private final StoreReader reader;
     private final Scheduler scheduler;
-    private final PositionBarrier positionBarrier;
+    private final WitnessReplicator witnesses;
     private final SetMultimap<String, Poll> pollsByFeed = LinkedHashMultimap.create();
     private final Map<String, Long> answerTimesMsByFeed = new HashMap<>();
-    /** The highest seq of each feed that has passed {@code positionBarrier}. */
+    /** The highest seq of each feed that a position at the witnesses covers. */
     private final Map<String, Long> publishedSeqsByFeed = new HashMap<>();
 
-    EventFeeds(DomainState state, StoreReader reader, Scheduler scheduler, PositionBarrier positionBarrier) {
+    EventFeeds(DomainState state, StoreReader reader, Scheduler scheduler, WitnessReplicator witnesses) {
         this.state = state;
         this.reader = reader;
         this.scheduler = scheduler;
-        this.positionBarrier = positionBarrier;
+        this.witnesses = witnesses;
         state.getEvents().setListener(this::onEvent);
     }
 
@@ -88,7 +88,7 @@ final class EventFeeds {
             call.succeed(events);
             return;
         }
-        positionBarrier.runWhenStored(() -> {
+        witnesses.runWhenPositionStored(() -> {
             publishedSeqsByFeed.merge(feed, events.getLast().getSeq(), Math::max);
             call.succeed(events);
         });

@@ -152,8 +152,7 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                 || signed.getPartsMac() != record.getOffers(0).getPartsMac()) {
             return null;
         }
-        CommitReceipt.Builder content =
-                CommitReceipt.newBuilder().setOffer(offer).setLacksContext(record.getLacksContext());
+        CommitReceipt.Builder content = CommitReceipt.newBuilder().setOffer(offer);
         if (record.hasContext()) {
             content.setUnverifiedContext(
                     record.getContext().toBuilder().clearSiblings().clearOriginReceipt());

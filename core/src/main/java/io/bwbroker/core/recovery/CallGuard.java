@@ -8,6 +8,7 @@ import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.PendingBorders;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.Feed;
@@ -22,6 +23,7 @@ public final class CallGuard {
     private final StartupGate gate;
     private final NeighbourDirectory neighbours;
     private final DomainRecovery recovery;
+    private final PendingBorders pendingBorders;
     /** From then on every open reservation has its operation, which customers' calls rely on. */
     private boolean operationsStarted;
 
@@ -36,6 +38,7 @@ public final class CallGuard {
         this.gate = gate;
         this.neighbours = neighbours;
         this.recovery = recovery;
+        pendingBorders = new PendingBorders(state, log);
     }
 
     /** Returns whether the open reservations may be resumed. The caller then does so. */
@@ -151,17 +154,22 @@ public final class CallGuard {
             return;
         }
         checkPhase(minPhase);
+        // A call that books the request asks the last domain of its path for a lost attempt. Any other cannot.
+        boolean isBooking = minPhase == RecoveryPhase.ADMITTING;
         if (reservation == null
-                ? recovery.isDeferred(customer, requestId) || awaitsDepositedRequest(customer, requestId)
+                ? recovery.isDeferred(customer, requestId)
+                        || awaitsDepositedRequest(customer, requestId)
+                        || (!isBooking && !pendingBorders.isEmpty())
                 : mayBeRecovered(reservation)) {
             throw new InvalidInputException(
                     Reply.Kind.UNAVAILABLE,
                     "",
-                    state.getDomainId() + " has lost the outcome of " + requestId + ", and has not recovered it yet");
+                    state.getDomainId() + " may have lost the outcome of " + requestId
+                            + ", and has not recovered it yet");
         }
     }
 
-    /** @throws InvalidInputException while a conflict keeps a reservation out of the feed of {@code requestId}, or only deposits show that feed */
+    /** @throws InvalidInputException while a conflict keeps a reservation out of the feed of {@code requestId}, or a neighbour may yet return that feed */
     public void checkFeed(String customer, String requestId) {
         if (hasReached(RecoveryPhase.COMPLETE)) {
             return;
@@ -171,7 +179,7 @@ public final class CallGuard {
         boolean isUnknown =
                 named == null && (row == null || row.getSubstituteRequestId().isEmpty());
         if (recovery.isDeferred(customer, requestId)
-                || (isUnknown && awaitsDepositedRequest(customer, requestId))
+                || (isUnknown && (!pendingBorders.isEmpty() || awaitsDepositedRequest(customer, requestId)))
                 || recovery.isFeedDeferred(customer, named == null ? requestId : Reservations.getFeedId(named))) {
             throw new InvalidInputException(
                     Reply.Kind.UNAVAILABLE,

@@ -15,23 +15,12 @@ import io.bwbroker.proto.Signal;
  * scan. The scan still adopts the attempt, and only then is {@code COMMITTED} relayed. The relay keeps no state, and is repeated with the {@code COMMIT}.
  */
 record CommitRelay(
-        LeaderLog log,
-        BorderChannel channel,
-        BorderRecords records,
-        DomainRecovery recovery,
-        CommitTracer tracer,
-        SessionTable sessions) {
-    /** {@code commit} has the fields of the {@code COMMIT}. It lacks the context of a replacement, which this domain's receipt needs. */
-    void onCommit(LocalAttempt local, BorderRecord commit) {
-        String upstreamId = local.getUpstreamDomain();
-        if (local.isLast() || !recovery.isPending(upstreamId)) {
-            return;
-        }
-        if (sessions.isHeard(upstreamId) && !sessions.keepsDeposits(upstreamId)) {
-            // The releases that keep no deposits answer no query either.
-            onRecord(upstreamId, commit.toBuilder().setLacksContext(true).build());
-        } else {
-            channel.sendMessage(upstreamId, BorderMessage.newBuilder().setCommitQuery(local.key()));
+        LeaderLog log, BorderChannel channel, BorderRecords records, DomainRecovery recovery, CommitTracer tracer) {
+    /** A {@code COMMIT} lacks the context of a replacement, which this domain's receipt needs. So it asks for the record. */
+    void onCommit(LocalAttempt local) {
+        if (!local.isLast() && recovery.isPending(local.getUpstreamDomain())) {
+            channel.sendMessage(
+                    local.getUpstreamDomain(), BorderMessage.newBuilder().setCommitQuery(local.key()));
         }
     }
 
@@ -47,17 +36,15 @@ record CommitRelay(
         if (attemptRecord != null
                 && attemptRecord.hasHold()
                 && attemptRecord.getDisruptionsList().stream().noneMatch(Disruptions::isWriteOff)) {
-            sendRecord(local, attemptRecord, /* lacksContext= */ false);
+            sendRecord(local, attemptRecord);
         }
     }
 
-    private void sendRecord(LocalAttempt local, AttemptRecord attemptRecord, boolean lacksContext) {
+    private void sendRecord(LocalAttempt local, AttemptRecord attemptRecord) {
         String downstreamId = local.getDownstreamDomain();
         channel.sendMessage(
                 downstreamId,
-                BorderMessage.newBuilder()
-                        .setCommitAnswer(records.createRecord(attemptRecord, downstreamId).toBuilder()
-                                .setLacksContext(lacksContext)));
+                BorderMessage.newBuilder().setCommitAnswer(records.createRecord(attemptRecord, downstreamId)));
     }
 
     void onRecord(String neighbourId, BorderRecord borderRecord) {
@@ -80,6 +67,6 @@ record CommitRelay(
                                 .addAllReceipts(record.commitReceipts())
                                 .build());
         // The next domain may be recovering too, and its query would find no record here.
-        sendRecord(local, record.toAttemptRecord(), record.receipt().getLacksContext());
+        sendRecord(local, record.toAttemptRecord());
     }
 }

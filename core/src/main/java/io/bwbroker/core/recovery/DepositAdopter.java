@@ -13,6 +13,7 @@ import io.bwbroker.core.signalling.ReservationReceipts;
 import io.bwbroker.core.state.ConfigChanges;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.witness.WitnessReplicator;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BorderRecord;
@@ -53,7 +54,7 @@ record DepositAdopter(
         ConfigChanges configChanges,
         ReceiptSealer sealer,
         DepositRebuilder rebuilder,
-        DepositSender sender,
+        WitnessReplicator replicator,
         RecordAdopter adopter) {
 
     /** Returns a position that this domain's history lacks if it has signed {@code last} and lost it, and otherwise the empty one. */
@@ -82,7 +83,7 @@ record DepositAdopter(
         // Last, so that a new leader applies the deposit again if a failover loses a part of its records.
         log.append(LogRecord.newBuilder()
                 .setDepositChunk(DepositChunkRecord.newBuilder().setChunk(chunk)));
-        sender.onChunkAdopted();
+        replicator.onChunkAdopted();
         return true;
     }
 

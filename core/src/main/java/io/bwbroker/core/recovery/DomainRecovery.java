@@ -8,6 +8,7 @@ import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.RecoveryReport.Conflict;
 import io.bwbroker.core.api.RecoveryReport.NeighbourState;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.api.ResumeOptions;
 import io.bwbroker.core.signalling.BorderChannel;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
@@ -22,6 +23,7 @@ import io.bwbroker.proto.RecoveryChange;
 import io.bwbroker.proto.RecoveryState;
 import io.bwbroker.proto.ScanPage;
 import io.bwbroker.proto.ScanProgress;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,6 +49,7 @@ final class DomainRecovery {
     private final DepositAdopter deposits;
     private final DeferredRecords deferred;
     private final NeighbourDirectory directory;
+    private final MissingDeposits missingDeposits;
     private final StartupGate gate;
     private final Runnable progressListener;
     private final Scheduler.PeriodicCheck progressCheck;
@@ -77,6 +80,7 @@ final class DomainRecovery {
         this.adopter = adopter;
         this.deposits = deposits;
         this.progressListener = progressListener;
+        missingDeposits = new MissingDeposits(log, records.sealer(), directory.sessions(), directory.witnesses());
         deferred = new DeferredRecords(state, reader, records, this::tryAdoption);
         progressCheck = scheduler.createPeriodicCheck(this::checkProgress);
         getState()
@@ -118,7 +122,7 @@ final class DomainRecovery {
             return RecoveryPhase.COLLECTED;
         } else if (!isSuspended()) {
             return isActive() ? RecoveryPhase.ADMITTING : RecoveryPhase.COMPLETE;
-        } else if (!areScansComplete() || !deferred.isSettled()) {
+        } else if (!areScansComplete() || !deferred.isSettled() || findGapEndMs() > 0) {
             return RecoveryPhase.COLLECTING;
         }
         return listPendingNeighbours().isEmpty() ? RecoveryPhase.RECOVERED : RecoveryPhase.COLLECTED;
@@ -247,16 +251,21 @@ final class DomainRecovery {
         }
     }
 
-    /** @throws InvalidInputException if a neighbour is not recovered, unless {@code force} is set */
-    void resumeAdmission(String actor, boolean force) {
+    /** @throws InvalidInputException if records or deposits are missing, and {@code options} do not give them up */
+    void resumeAdmission(String actor, ResumeOptions options) {
         List<String> pending = listPendingNeighbours();
-        if (force) {
-            pending.forEach(neighbourId -> discardUnverifiedRecords(neighbourId, actor));
-        } else if (isSuspended() && !pending.isEmpty()) {
+        if (isSuspended() && !pending.isEmpty() && !options.force()) {
             throw new InvalidInputException(
                     Reply.Kind.CONFLICT,
                     "force",
                     "the domain has not recovered from " + pending + ", so it may sell their capacity twice");
+        }
+        if (isActive()) {
+            saveProgress();
+        }
+        abandonMissingDeposits(actor, options.abandonsDeposits());
+        if (options.force()) {
+            pending.forEach(neighbourId -> discardUnverifiedRecords(neighbourId, actor));
         }
         saveProgress();
         if (isSuspended()) {
@@ -269,6 +278,39 @@ final class DomainRecovery {
                     "admission_resumed", "", "by " + actor + (pending.isEmpty() ? "" : ", without " + pending));
         }
         checkProgress();
+    }
+
+    /** @throws InvalidInputException if deposits are missing, unless {@code isPermitted} */
+    private void abandonMissingDeposits(String actor, boolean isPermitted) {
+        List<String> losses = new ArrayList<>();
+        if (!listUnscannedWitnesses().isEmpty()) {
+            losses.add("the witnesses " + listUnscannedWitnesses() + " have not returned their deposits");
+        }
+        if (findGapEndMs() > 0) {
+            losses.add("the witnesses have dropped deposits from after the backup until "
+                    + Instant.ofEpochMilli(findGapEndMs()));
+        }
+        if (losses.isEmpty()) {
+            return;
+        }
+        String detail = String.join(", and ", losses);
+        if (!isPermitted) {
+            throw new InvalidInputException(
+                    Reply.Kind.CONFLICT,
+                    "abandon_deposits",
+                    detail + "; without them the domain forgets refusals, revisions, outages, credits of write-offs and"
+                            + " reservations within itself, and their retries can get other answers");
+        }
+        directory.witnesses().abandonDeposits();
+        environment.logEvent("deposits_abandoned", "", "by " + actor + ", although " + detail);
+    }
+
+    private Set<String> listUnscannedWitnesses() {
+        return isSuspended() ? directory.listAwaitedWitnesses(id -> !awaitsFirstScan(id)) : Set.of();
+    }
+
+    private long findGapEndMs() {
+        return missingDeposits.findGapEndMs(getState());
     }
 
     RecoveryReport createReport() {
@@ -291,6 +333,9 @@ final class DomainRecovery {
                 state.getHeader().getSuspendedUntilMs(),
                 state.getHeader().getIncarnation(),
                 hasLostConfig(),
+                isSuspended() && !getState().getFollowsRollback(),
+                List.copyOf(Sets.union(listUnscannedWitnesses(), gate.listAwaitedWitnesses())),
+                findGapEndMs(),
                 neighbours,
                 Stream.concat(
                                 scansByNeighbour.values().stream().flatMap(NeighbourScan::streamProblems),
@@ -329,7 +374,8 @@ final class DomainRecovery {
     private boolean adoptRecord(String neighbourId, BorderRecord received) {
         BorderRecord record = records.addMissingReceipt(received, adopter.log());
         if (record.hasDepositChunk()) {
-            return deposits.adoptChunk(record.getDepositChunk(), local -> adoptRecord(neighbourId, local));
+            return directory.witnesses().isAbandoned(record.getDepositChunk())
+                    || deposits.adoptChunk(record.getDepositChunk(), local -> adoptRecord(neighbourId, local));
         }
         if (adopter.isKnown(record)) {
             return !adopter.lacksUnsignedRelease(record, neighbourId);
@@ -382,6 +428,10 @@ final class DomainRecovery {
             admissionActions.forEach(scheduler::enqueue);
             admissionActions.clear();
         }
+        if (!getState().getAwaitsOperator() && areScansComplete() && findGapEndMs() > 0) {
+            appendState(getState().toBuilder().setAwaitsOperator(true));
+            environment.logEvent("deposits_missing", "", "until " + Instant.ofEpochMilli(findGapEndMs()));
+        }
         if (!getState().getAwaitsOperator()) {
             if (listPendingNeighbours().isEmpty() && deferred.isEmpty()) {
                 appendChange(RecoveryChange.newBuilder());
@@ -403,6 +453,7 @@ final class DomainRecovery {
     private void saveProgress() {
         RecoveryState.Builder updated = getState().toBuilder().clearScans();
         for (String neighbourId : listPendingNeighbours()) {
+            missingDeposits.recordDroppedChunk(neighbourId, updated);
             NeighbourScan scan = getScan(neighbourId);
             if (scan.isComplete() && !deferred.hasRecordsOf(neighbourId)) {
                 scansByNeighbour.remove(neighbourId);

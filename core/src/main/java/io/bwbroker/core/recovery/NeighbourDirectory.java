@@ -1,18 +1,22 @@
 package io.bwbroker.core.recovery;
 
+import com.google.common.collect.Sets;
 import io.bwbroker.core.model.routing.Topology;
+import io.bwbroker.core.signalling.SessionTable;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.RecoveryStates;
+import io.bwbroker.core.witness.WitnessTable;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.Termination;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** This domain's neighbours, and their write-offs. */
-record NeighbourDirectory(DomainState state, LeaderLog log, SessionTable sessions) {
+record NeighbourDirectory(DomainState state, LeaderLog log, SessionTable sessions, WitnessTable witnesses) {
     /** Fits a frame beside the records of the evidence. */
     private static final int MAX_REPORTED_LINK_COUNT = 512;
 
@@ -22,6 +26,14 @@ record NeighbourDirectory(DomainState state, LeaderLog log, SessionTable session
         neighbourIds.addAll(
                 RecoveryStates.listLostNeighbours(state.getHeaderView().getRecovery()));
         return neighbourIds;
+    }
+
+    /** Returns the witnesses that are not {@code heard}, unless those that are form a read quorum. */
+    Set<String> listAwaitedWitnesses(Predicate<String> heard) {
+        return witnesses.listAwaitedWitnesses(
+                Sets.filter(getNeighbours(), id -> !isWrittenOff(id)),
+                heard,
+                id -> sessions.isHeard(id) && !sessions.getEvidence(id).getDepositsUncertain());
     }
 
     Set<String> getLinkedNeighbours() {
@@ -39,7 +51,7 @@ record NeighbourDirectory(DomainState state, LeaderLog log, SessionTable session
     /** Returns why {@code linkId}, which the directory assigns to {@code ownerId}, may belong to this domain, or null. */
     @Nullable
     String findOwnerConflict(String linkId, String ownerId) {
-        if (sessions.hasReportedOwnLink(ownerId, linkId)) {
+        if (sessions.getEvidence(ownerId).getReceiverLinkIdsList().contains(linkId)) {
             return "this domain has taken " + linkId + " over from " + ownerId + "; repeat that import and add-link";
         }
         return RecoveryStates.hasLostConfig(state.getHeaderView().getRecovery()) && !sessions.isHeard(ownerId)
@@ -51,7 +63,9 @@ record NeighbourDirectory(DomainState state, LeaderLog log, SessionTable session
     boolean hasGivenAway(String linkId) {
         return RecoveryStates.hasLostConfig(state.getHeaderView().getRecovery())
                 && getLinkedNeighbours().stream()
-                        .anyMatch(id -> sessions.hasClaimedLink(id, linkId) && connectsDomains(linkId, id));
+                        .anyMatch(id ->
+                                sessions.getEvidence(id).getSenderLinkIdsList().contains(linkId)
+                                        && connectsDomains(linkId, id));
     }
 
     private boolean connectsDomains(String linkId, String neighbourId) {

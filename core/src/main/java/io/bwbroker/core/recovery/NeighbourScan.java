@@ -196,8 +196,7 @@ final class NeighbourScan {
     private void applyRecords(ScanPage page) {
         ScanProgress before = progress.build();
         progress.setChecksum(ScanResponder.extendChecksum(progress.getChecksum(), page.getRecordsList()));
-        // A neighbour that runs afa51d9 sends no checksum.
-        if (page.hasChecksum() && !page.getChecksum().equals(progress.getChecksum())) {
+        if (!page.getChecksum().equals(progress.getChecksum())) {
             checksumDiffered = true;
             progress.clearNextRequest();
             return;

@@ -4,24 +4,23 @@ import com.google.common.hash.HashFunction;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bwbroker.core.model.store.StoreKeys.Table;
-import io.bwbroker.core.signalling.BorderChannel;
 import io.bwbroker.core.signalling.DerivedKey;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.RecoveryStates;
 import io.bwbroker.core.state.Scheduler;
-import io.bwbroker.proto.BorderMessage;
+import io.bwbroker.core.witness.DepositStore;
+import io.bwbroker.core.witness.WitnessTable;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.Epochs;
 import io.bwbroker.proto.LogCounters;
 import io.bwbroker.proto.LogRecord;
-import io.bwbroker.proto.NeighbourPosition;
 import io.bwbroker.proto.StateHeaderOrBuilder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Leaves this domain's signed log position with every neighbour, and keeps theirs. A position that returns and is not part of
+ * Signs this domain's log position, which the witnesses store. A position that returns and is not part of
  * this domain's history proves a rollback.
  */
 final class PositionExchange {
@@ -31,22 +30,17 @@ final class PositionExchange {
         CONFIGURATION
     }
 
-    /** Each announcement wakes every neighbour up. */
+    /** Each announcement costs each witness a log entry. */
     private static final long MIN_INTERVAL_MS = 1000;
-
-    /** A neighbour that keeps no deposits stores at most 128 bytes. */
-    private static final int MAX_POSITION_BYTES = 8 << 10;
 
     private static final int MAX_EPOCH_COUNT = 64;
 
     private final DomainState state;
     private final LeaderLog log;
     private final Scheduler scheduler;
-    private final BorderChannel channel;
     private final HashFunction mac;
     private final OperatorTokenRecovery tokens;
-    /** An announcement overwrites the previous one, so it goes only to the neighbours whose evidence was examined. */
-    private final SessionTable sessions;
+    private final WitnessTable witnesses;
 
     private LogCounters announced;
     private boolean throttled;
@@ -57,14 +51,12 @@ final class PositionExchange {
             DomainState state,
             LeaderLog log,
             Scheduler scheduler,
-            BorderChannel channel,
-            SessionTable sessions,
+            WitnessTable witnesses,
             OperatorTokenRecovery tokens) {
         this.state = state;
         this.log = log;
         this.scheduler = scheduler;
-        this.channel = channel;
-        this.sessions = sessions;
+        this.witnesses = witnesses;
         this.tokens = tokens;
         mac = DerivedKey.LOG_POSITION.createMac(state.getHeader());
         announced = getPosition();
@@ -142,35 +134,8 @@ final class PositionExchange {
         return log.find(Table.CONFIG_CHANGE.createKey(seq), ConfigChangeEntry.parser());
     }
 
-    /** Returns the last position of {@code neighbourId}, or the empty string. */
-    ByteString getStoredPosition(String neighbourId) {
-        NeighbourPosition row = log.find(
-                Table.NEIGHBOUR_POSITION.createKey(ByteString.copyFromUtf8(neighbourId)), NeighbourPosition.parser());
-        return row == null ? ByteString.EMPTY : row.getSignedPosition();
-    }
-
-    /** Acknowledges {@code positionId} unless it is 0. */
-    void storePosition(String neighbourId, ByteString signed, long positionId) {
-        if (signed.size() <= MAX_POSITION_BYTES && !signed.equals(getStoredPosition(neighbourId))) {
-            log.append(LogRecord.newBuilder()
-                    .setNeighbourPosition(NeighbourPosition.newBuilder()
-                            .setNeighbour(neighbourId)
-                            .setSignedPosition(signed)));
-        }
-        if (positionId != 0) {
-            log.runWhenAllDurable(() ->
-                    channel.sendMessage(neighbourId, BorderMessage.newBuilder().setStoredPositionId(positionId)));
-        }
-    }
-
-    /** The caller has appended whatever follows from the neighbour's evidence. */
-    void onEvidenceExamined(String neighbourId) {
-        sessions.markHeard(neighbourId);
-        sendPosition(List.of(neighbourId), /* needsAcknowledgement= */ false);
-    }
-
-    /** Called after every entry. */
-    void announceIfDue() {
+    /** Called after every entry. {@code publisher} sends the present position. */
+    void announceIfDue(Runnable publisher) {
         StateHeaderOrBuilder header = state.getHeaderView();
         if (RecoveryStates.hasLostConfig(header.getRecovery())) {
             announced = LogCounters.getDefaultInstance();
@@ -178,45 +143,40 @@ final class PositionExchange {
                 || header.getConfigVersion() != announced.getConfigVersion()
                 || (!throttled && header.getRecordCount() != announced.getRecordCount())) {
             announced = getPosition();
-            sendPosition(sessions.listHeard(), /* needsAcknowledgement= */ false);
+            publisher.run();
             if (!throttled) {
                 throttled = true;
                 scheduler.schedule(MIN_INTERVAL_MS, () -> {
                     throttled = false;
-                    announceIfDue();
+                    announceIfDue(publisher);
                 });
             }
         }
     }
 
-    /** Until the operator resumes, the neighbours keep the position that shows a lost configuration, for a further restore. */
-    void sendPosition(List<String> neighbourIds, boolean needsAcknowledgement) {
+    /** Returns the empty string until the operator resumes, so that the witnesses keep the position that shows a lost configuration. */
+    ByteString createSignedPosition() {
         if (RecoveryStates.hasLostConfig(state.getHeaderView().getRecovery())) {
-            return;
+            return ByteString.EMPTY;
         }
         ConfigChangeEntry change = getLastConfigChange();
-        LogCounters position = getPosition().toBuilder()
+        LogCounters.Builder position = getPosition().toBuilder()
                 .setConfigChangeSeq(change.getSeq())
                 .setConfigChangeTimeMs(change.getTimeMs())
-                .build();
-        ByteString shortPosition = signPosition(position.toByteString());
-        LogCounters withNeighbours = position.toBuilder()
+                .setWitnesses(witnesses.getSet())
                 .addAllNeighbourIds(state.getConfig().getTopology().getNeighbours(state.getDomainId()))
-                .build();
-        LogCounters withTokens = withNeighbours.toBuilder()
-                .setOperatorTokens(tokens.sealTokens())
-                .build();
-        ByteString fullPosition = signPosition(
-                (Long.BYTES + withTokens.getSerializedSize() <= MAX_POSITION_BYTES ? withTokens : withNeighbours)
-                        .toByteString());
-        log.runWhenAllDurable(() -> neighbourIds.forEach(id -> channel.sendMessage(
-                id,
-                BorderMessage.newBuilder()
-                        .setSignedPosition(
-                                sessions.keepsDeposits(id) && fullPosition.size() <= MAX_POSITION_BYTES
-                                        ? fullPosition
-                                        : shortPosition)
-                        .setPositionId(needsAcknowledgement ? position.getRecordCount() : 0))));
+                .setOperatorTokens(tokens.sealTokens());
+        if (isTooLarge(position)) {
+            position.clearOperatorTokens();
+        }
+        if (isTooLarge(position)) {
+            position.clearNeighbourIds();
+        }
+        return signPosition(position.build().toByteString());
+    }
+
+    private static boolean isTooLarge(LogCounters.Builder position) {
+        return Long.BYTES + position.build().getSerializedSize() > DepositStore.MAX_POSITION_BYTES;
     }
 
     private ByteString signPosition(ByteString position) {

@@ -4,12 +4,15 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.model.codec.AttemptSignal;
+import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.signalling.Participant;
+import io.bwbroker.core.signalling.SessionTable;
 import io.bwbroker.core.signalling.SignalFilter;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import java.util.HashMap;
 import java.util.List;
@@ -75,10 +78,16 @@ final class RecoverySignalFilter implements SignalFilter {
             case COMMIT -> active ? releases.awaitReplacedRelease(local) : interceptCommit(local, signal.toMessage());
             case INQUIRE -> local.isOrigin() && !active && interceptPresumption(local);
             case RECOVER -> !local.isOrigin() && !active && interceptPresumption(local);
-            case HELD, REFUSED -> !active && interceptVote(local, signal.toMessage());
+            case HELD -> active ? defersDecision(local) : interceptVote(local, signal.toMessage());
+            case REFUSED -> !active && interceptVote(local, signal.toMessage());
             case RELEASE -> interceptRelease(local);
             default -> false;
         };
+    }
+
+    /** The vote would commit an inherited attempt, whose request a lost state may have refused. The origin repeats its {@code RECOVER}. */
+    private boolean defersDecision(LocalAttempt local) {
+        return local.isOrigin() && calls.getGate().awaitsWitnesses();
     }
 
     /** The scan may bring the time at which the lost state has released, or a replacement that adds to the credit. */
@@ -117,11 +126,7 @@ final class RecoverySignalFilter implements SignalFilter {
                 .setAttempt(local.key())
                 .addAllOffers(signal.getOffersList())
                 .build();
-        relay.onCommit(
-                local,
-                record.toBuilder()
-                        .addAllCommitReceipts(signal.getReceiptsList())
-                        .build());
+        relay.onCommit(local);
         detector.examineRecord(local.getUpstreamDomain(), records.verifyRecord(record, local.getUpstreamDomain()));
         return true;
     }
@@ -131,6 +136,10 @@ final class RecoverySignalFilter implements SignalFilter {
         if (log.findAttemptRecord(local.key()) != null) {
             return false;
         }
+        if (calls.getGate().isClosed() && isSettled(local)) {
+            abortUnknownAttempt(local);
+            return true;
+        }
         if (!calls.getGate().isResolvingHolds()) {
             return true;
         }
@@ -139,6 +148,17 @@ final class RecoverySignalFilter implements SignalFilter {
             return true;
         }
         return false;
+    }
+
+    /** Returns whether this origin has an outcome without {@code local} for its request. A lost state would have had that too. */
+    private boolean isSettled(LocalAttempt local) {
+        Reservation reservation = local.isOrigin()
+                ? log.findReservation(StoreKeys.createReservationKey(local.getCustomer(), local.getRequestId()))
+                : null;
+        return reservation != null
+                && reservation.getPhase() != Reservation.Phase.UNDECIDED
+                && !reservation.getAttempt().equals(local.key())
+                && !recovery.isPending(local.getDownstreamDomain());
     }
 
     /** The only evidence of a rollback may lie beyond the neighbour. A domain that is down must not keep the hold for long. */

@@ -5,6 +5,7 @@ import io.bwbroker.core.signalling.BorderChannel;
 import io.bwbroker.core.signalling.FeatureLevels;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.RecentAttemptRecords;
+import io.bwbroker.core.witness.Witnesses;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.BorderRecord;
@@ -28,7 +29,7 @@ final class RollbackDetector {
     private final DomainRecovery recovery;
     private final RecordAdopter adopter;
     private final DepositAdopter deposits;
-    private final DepositKeeper depositKeeper;
+    private final Witnesses witnesses;
     private final NeighbourDirectory neighbours;
     private final OperatorTokenRecovery tokens;
     private final Runnable gateListener;
@@ -43,7 +44,7 @@ final class RollbackDetector {
             DomainRecovery recovery,
             RecordAdopter adopter,
             DepositAdopter deposits,
-            DepositKeeper depositKeeper,
+            Witnesses witnesses,
             NeighbourDirectory neighbours,
             OperatorTokenRecovery tokens,
             Runnable gateListener,
@@ -56,7 +57,7 @@ final class RollbackDetector {
         this.recovery = recovery;
         this.adopter = adopter;
         this.deposits = deposits;
-        this.depositKeeper = depositKeeper;
+        this.witnesses = witnesses;
         this.neighbours = neighbours;
         this.tokens = tokens;
         this.gateListener = gateListener;
@@ -64,17 +65,17 @@ final class RollbackDetector {
     }
 
     void sendEvidence(String neighbourId) {
-        Evidence.Builder evidence = Evidence.newBuilder()
+        Evidence.Builder evidence = witnesses
+                .getStore()
+                .createEvidence(neighbourId)
                 .setFeatureLevel(FeatureLevels.CURRENT)
                 .setIncomplete(recovery.lacksRecords())
                 .setDepth(recovery.getDepth())
-                .setLastDeposit(depositKeeper.getLastChunk(neighbourId))
                 .addAllReceiverLinkIds(neighbours.listBorderLinks(neighbourId, neighbourId))
                 .addAllSenderLinkIds(
                         recovery.isSuspended() || gate.isClosed()
                                 ? List.of()
-                                : neighbours.listBorderLinks(neighbourId, state.getDomainId()))
-                .setSignedPosition(positions.getStoredPosition(neighbourId));
+                                : neighbours.listBorderLinks(neighbourId, state.getDomainId()));
         int freeBytes = addRecords(
                 neighbourId,
                 state.getRecentAttemptRecords().listAttemptRecords(neighbourId),
@@ -100,7 +101,9 @@ final class RollbackDetector {
     }
 
     void onEvidence(String neighbourId, Evidence evidence) {
-        if (examinePosition(neighbourId, positions.verifyPosition(evidence.getSignedPosition()))
+        LogCounters position = positions.verifyPosition(evidence.getSignedPosition());
+        neighbours.witnesses().importSet(position.getWitnesses());
+        if (examinePosition(neighbourId, position)
                 || examinePosition(neighbourId, deposits.findLostPosition(evidence.getLastDeposit()))) {
             return;
         }
@@ -112,9 +115,13 @@ final class RollbackDetector {
                 return;
             }
         }
-        positions.onEvidenceExamined(neighbourId);
+        neighbours.sessions().markHeard(neighbourId);
         gate.addEvidence(neighbourId, evidence);
         openGateIfVouched();
+        witnesses.getSelector().reviewWitnesses();
+        if (position.getEpoch() != 0) {
+            witnesses.getReplicator().updateFormerWitness(neighbourId, position.getWitnesses());
+        }
     }
 
     void openGateIfVouched() {
@@ -210,7 +217,7 @@ final class RollbackDetector {
         adopter.participant().dropUnansweredHolds();
         recovery.suspendAdmission(lostConfigVersion, isRollback);
         recovery.recordLostNeighbours(formerNeighbourIds);
-        positions.onEvidenceExamined(neighbourId);
+        neighbours.sessions().markHeard(neighbourId);
         rollbackListener.run();
     }
 }

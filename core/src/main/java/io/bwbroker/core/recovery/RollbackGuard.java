@@ -6,19 +6,23 @@ import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.RecoveryReport;
+import io.bwbroker.core.api.ResumeOptions;
 import io.bwbroker.core.model.codec.AttemptSignal;
 import io.bwbroker.core.origin.Origin;
-import io.bwbroker.core.origin.flow.DepositProgress;
 import io.bwbroker.core.origin.rebuild.ReservationRebuilder;
 import io.bwbroker.core.signalling.BorderChannel;
 import io.bwbroker.core.signalling.Participant;
+import io.bwbroker.core.signalling.SessionTable;
 import io.bwbroker.core.signalling.SignalFilter;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.ConfigChanges;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.PendingBorders;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StoreReader;
+import io.bwbroker.core.witness.WitnessTable;
+import io.bwbroker.core.witness.Witnesses;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
@@ -45,16 +49,17 @@ public final class RollbackGuard implements SignalFilter {
     private final SessionTable sessions;
     private final StartupGate gate;
     private final PositionExchange positions;
-    private final PositionBarrier positionBarrier;
+    private final WitnessTable witnessTable;
+    private final Witnesses witnesses;
+    private final Runnable positionPublisher;
     private final RecoveryGossip gossip;
     private final DomainRecovery recovery;
     private final ScanResponder scanResponder;
-    private final DepositKeeper depositKeeper;
-    private final DepositSender depositSender;
     private final CommitTracer tracer;
     private final CommitRelay relay;
     private final SiblingSearch siblings;
     private final ReleaseSearch releases;
+    private final PendingBorders pendingBorders;
     private final CallGuard calls;
     private final RollbackDetector detector;
     private final RecoverySignalFilter filter;
@@ -62,6 +67,7 @@ public final class RollbackGuard implements SignalFilter {
     private List<Object> announcedProgress;
 
     /**
+     * @param origin was created after {@link #dropOwnHoldsIfSuspended}, and passes its signals through this filter
      * @param sessions shared by all guards of one leadership
      * @param recoveredDomainListener receives each domain that may have lost outages, or notices of them
      * @param rollbackListener must replace all handlers of this leadership, this one included
@@ -74,6 +80,7 @@ public final class RollbackGuard implements SignalFilter {
             ClockGuard clockGuard,
             BrokerEnvironment environment,
             BrokerOptions options,
+            Origin origin,
             SessionTable sessions,
             Consumer<String> recoveredDomainListener,
             Runnable rollbackListener) {
@@ -81,10 +88,8 @@ public final class RollbackGuard implements SignalFilter {
         this.log = log;
         this.environment = environment;
         this.sessions = sessions;
-        dropOwnHoldsIfSuspended();
         this.clockGuard = clockGuard;
-        origin = new Origin(
-                state, log, reader, scheduler, clockGuard, environment, options, this, sessions.getFeatureLevels());
+        this.origin = origin;
         Participant participant = origin.getParticipant();
         BorderChannel channel = new BorderChannel(environment, clockGuard);
         BorderRecords records = new BorderRecords(state.getDomainId(), state.getHeader());
@@ -97,7 +102,8 @@ public final class RollbackGuard implements SignalFilter {
                 events.publishRemainingEvents();
             }
         });
-        NeighbourDirectory neighbours = new NeighbourDirectory(state, log, sessions);
+        witnessTable = new WitnessTable(state, log);
+        NeighbourDirectory neighbours = new NeighbourDirectory(state, log, sessions, witnessTable);
         RecordAdopter adopter = new RecordAdopter(
                 state,
                 log,
@@ -110,24 +116,39 @@ public final class RollbackGuard implements SignalFilter {
                 events,
                 records,
                 neighbours);
-        depositSender = new DepositSender(state, reader, channel, records.sealer(), sessions);
         ConfigChanges configChanges = new ConfigChanges(state, log, clockGuard, environment);
+        OperatorTokenRecovery tokens = new OperatorTokenRecovery(configChanges, records.sealer());
+        positions = new PositionExchange(state, log, scheduler, witnessTable, tokens);
+        witnesses = new Witnesses(
+                state,
+                reader,
+                channel,
+                options,
+                sessions,
+                witnessTable,
+                positions::createSignedPosition,
+                participant::getAbsenceMs,
+                this::isStateVerified);
         DepositAdopter deposits = new DepositAdopter(
-                state, log, configChanges, records.sealer(), origin.createDepositRebuilder(), depositSender, adopter);
-        depositKeeper = new DepositKeeper(reader, channel, options.maxDepositBytes());
+                state,
+                log,
+                configChanges,
+                records.sealer(),
+                origin.createDepositRebuilder(),
+                witnesses.getReplicator(),
+                adopter);
 
         gate = new StartupGate(log, scheduler, channel, sessions, neighbours);
-        OperatorTokenRecovery tokens = new OperatorTokenRecovery(configChanges, records.sealer());
-        positions = new PositionExchange(state, log, scheduler, channel, sessions, tokens);
-        positionBarrier = new PositionBarrier(state, scheduler, positions, sessions);
+        positionPublisher = witnesses.getReplicator()::publishPosition;
         gossip = new RecoveryGossip(state, scheduler, channel, recoveredDomainListener);
         recovery = new DomainRecovery(
                 state, reader, channel, records, adopter, deposits, neighbours, gate, this::onRecoveryProgress);
         scanResponder = new ScanResponder(state, reader, channel, records, recovery::getDepth);
         tracer = new CommitTracer(state, log, reader, channel, records, participant, this::onUncommittedAttempt);
-        relay = new CommitRelay(log, channel, records, recovery, tracer, sessions);
+        relay = new CommitRelay(log, channel, records, recovery, tracer);
         siblings = new SiblingSearch(reader, channel, records, groups);
         releases = new ReleaseSearch(channel, records, adopter, recovery, tracer);
+        pendingBorders = new PendingBorders(state, log);
         calls = new CallGuard(state, log, gate, neighbours, recovery);
         detector = new RollbackDetector(
                 state,
@@ -138,7 +159,7 @@ public final class RollbackGuard implements SignalFilter {
                 recovery,
                 adopter,
                 deposits,
-                depositKeeper,
+                witnesses,
                 neighbours,
                 tokens,
                 this::resumeReservations,
@@ -170,16 +191,15 @@ public final class RollbackGuard implements SignalFilter {
         return calls;
     }
 
-    public DepositProgress getDepositProgress() {
-        return depositSender;
+    public Witnesses getWitnesses() {
+        return witnesses;
     }
 
-    public PositionBarrier getPositionBarrier() {
-        return positionBarrier;
-    }
-
-    public Origin getOrigin() {
-        return origin;
+    /** @throws InvalidInputException if {@code timeMs} is in the future */
+    public void recordBackup(long timeMs) {
+        InvalidInputException.checkRange(
+                "time", timeMs / 1000, 1, environment.getDomainTimeMs() / 1000 + ClockGuard.MAX_SIGNAL_DELAY_S);
+        witnessTable.recordBackup(timeMs);
     }
 
     /** @param verified whether this node has run ever since a leader had a verified state, so that no rollback can lie between */
@@ -193,8 +213,8 @@ public final class RollbackGuard implements SignalFilter {
     }
 
     public void onEntryDurable() {
-        positions.announceIfDue();
-        depositSender.onEntryDurable();
+        witnesses.onEntryDurable();
+        positions.announceIfDue(positionPublisher);
         // The entry may have written off or removed an awaited neighbour.
         detector.openGateIfVouched();
     }
@@ -203,9 +223,9 @@ public final class RollbackGuard implements SignalFilter {
         return recovery.createReport();
     }
 
-    /** @throws InvalidInputException if a neighbour is not recovered, unless {@code force} is set */
-    public void resumeAdmission(String actor, boolean force) {
-        recovery.resumeAdmission(actor, force);
+    /** @throws InvalidInputException if records or deposits are missing, and {@code options} do not give them up */
+    public void resumeAdmission(String actor, ResumeOptions options) {
+        recovery.resumeAdmission(actor, options);
         if (gate.isClosed()) {
             // The state may have been rolled back.
             log.append(LogRecord.newBuilder().setSeqFloorMs(environment.getDomainTimeMs()));
@@ -228,13 +248,12 @@ public final class RollbackGuard implements SignalFilter {
         sessions.setConnected(neighbourId, true);
         detector.sendEvidence(neighbourId);
         gossip.onNeighbourConnected(neighbourId);
-        depositSender.resetTransfer(neighbourId);
+        witnesses.onNeighbourConnected(neighbourId);
     }
 
     public void onNeighbourDisconnected(String neighbourId) {
         sessions.setConnected(neighbourId, false);
-        positionBarrier.releaseWaiters();
-        depositSender.resetTransfer(neighbourId);
+        witnesses.onNeighbourDisconnected(neighbourId);
         detector.openGateIfVouched();
     }
 
@@ -243,33 +262,15 @@ public final class RollbackGuard implements SignalFilter {
         BorderMessage message = BorderChannel.decodeMessage(signal);
         switch (message.getKindCase()) {
             case EVIDENCE -> {
-                sessions.getFeatureLevels()
-                        .setLevel(neighbourId, message.getEvidence().getFeatureLevel());
-                sessions.setKeepsDeposits(neighbourId, message.getEvidence().hasLastDeposit());
-                sessions.setReportedOwnLinks(neighbourId, message.getEvidence().getReceiverLinkIdsList());
-                sessions.setClaimedLinks(neighbourId, message.getEvidence().getSenderLinkIdsList());
-                depositSender.updateTransfer(neighbourId);
+                sessions.setEvidence(neighbourId, message.getEvidence());
                 detector.onEvidence(neighbourId, message.getEvidence());
             }
-            case DEPOSIT_BATCH -> depositKeeper.onBatch(neighbourId, message.getDepositBatch());
-            case DEPOSIT_ACKNOWLEDGEMENT ->
-                depositSender.onAcknowledgement(neighbourId, message.getDepositAcknowledgement());
-            case DEPOSIT_BACKFILL_BATCH ->
-                depositKeeper.onBackfillBatch(neighbourId, message.getDepositBackfillBatch());
-            case DEPOSIT_BACKFILL_ANSWER ->
-                depositSender.onBackfillAnswer(neighbourId, message.getDepositBackfillAnswer());
-            case DEPOSIT_QUOTA_EXCEEDED -> depositSender.onQuotaExceeded(neighbourId);
             case EVIDENCE_REQUEST -> detector.sendEvidence(neighbourId);
             case SCAN_REQUEST -> {
-                if (message.getScanRequest().hasDepth()) {
-                    gate.updateDepth(neighbourId, message.getScanRequest().getDepth());
-                }
+                gate.updateDepth(neighbourId, message.getScanRequest().getDepth());
                 scanResponder.onRequest(neighbourId, message.getScanRequest());
             }
             case SCAN_PAGE -> recovery.onPage(neighbourId, message.getScanPage());
-            case SIGNED_POSITION ->
-                positions.storePosition(neighbourId, message.getSignedPosition(), message.getPositionId());
-            case STORED_POSITION_ID -> positionBarrier.onAcknowledgement(message.getStoredPositionId());
             case COMMIT_QUERY -> relay.onQuery(neighbourId, message.getCommitQuery());
             case COMMIT_ANSWER -> {
                 releases.onRecord(neighbourId, message.getCommitAnswer());
@@ -289,13 +290,18 @@ public final class RollbackGuard implements SignalFilter {
                     siblings.onAnswer(neighbourId, message.getSiblingAnswer());
                 }
             }
-            case KIND_NOT_SET -> {}
+            default -> witnesses.onBorderMessage(neighbourId, message);
         }
     }
 
     @Override
     public boolean interceptSignal(LocalAttempt local, AttemptSignal signal, boolean active) {
         return filter.interceptSignal(local, signal, active);
+    }
+
+    /** Returns whether no lost state can have changed the witnesses, or the operator has accepted that risk. */
+    private boolean isStateVerified() {
+        return !gate.isClosed() && !recovery.isSuspended();
     }
 
     private void onUncommittedAttempt(LocalAttempt local, ByteString originReceipt) {
@@ -317,7 +323,8 @@ public final class RollbackGuard implements SignalFilter {
                 state.getHeader().getRecoveredCount(),
                 recovery.getPhase(),
                 recovery.lacksRecords(),
-                recovery.listPendingNeighbours().isEmpty());
+                recovery.listPendingNeighbours().isEmpty(),
+                pendingBorders.listNeighbours());
     }
 
     private void resumeReservations() {
@@ -334,7 +341,7 @@ public final class RollbackGuard implements SignalFilter {
      * The lost state may have aborted them and sold their capacity again, or decided another attempt of their request. A
      * trace settles the downstream holds, and an attempt that was committed returns with the scan.
      */
-    private void dropOwnHoldsIfSuspended() {
+    public static void dropOwnHoldsIfSuspended(DomainState state, LeaderLog log) {
         RecoveryState recoveryState = state.findRecoveryState();
         if (recoveryState != null && recoveryState.getSuspended()) {
             for (Hold hold : List.copyOf(state.getHolds().getHolds())) {

@@ -12,6 +12,7 @@ import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.signalling.BorderChannel;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.StoreReader;
+import io.bwbroker.core.witness.DepositStore;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.BorderRecord;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * that one which is adopted during the scan is not missed. The cursor stays here,
  * because it would reveal the traffic of other borders.
  */
-final class ScanResponder {
+public final class ScanResponder {
     static final int MAX_PAGE_RECORD_COUNT = 256;
 
     private static final int TARGET_PAGE_BYTES = 96 << 10;
@@ -79,7 +80,7 @@ final class ScanResponder {
                 byteCount[0] += record.getSerializedSize();
                 return byteCount[0] < TARGET_PAGE_BYTES && page.getRecordsCount() < maxRecordCount;
             };
-            boolean hasAllDeposits = DepositKeeper.scanChunks(
+            boolean hasAllDeposits = DepositStore.scanChunks(
                     history.view(),
                     neighbourId,
                     cursor.afterDepositId,
@@ -136,7 +137,7 @@ final class ScanResponder {
     }
 
     /** The digest covers only opaque fields, so it does not depend on which fields a release knows. The MACs cover the offers. */
-    static ScanChecksum extendChecksum(ScanChecksum checksum, List<BorderRecord> pageRecords) {
+    public static ScanChecksum extendChecksum(ScanChecksum checksum, List<BorderRecord> pageRecords) {
         Hasher hasher =
                 Hashing.murmur3_128().newHasher().putBytes(checksum.getDigest().toByteArray());
         for (BorderRecord record : pageRecords) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks a lost group's committed members up in a neighbour's index, so that the holds of the others need not wait for a scan of
- * any length. A neighbour that runs afa51d9 does not answer, and then the scan decides.
+ * any length.
  */
 final class SiblingSearch {
     private static final int MAX_PENDING_READ_COUNT = 256;

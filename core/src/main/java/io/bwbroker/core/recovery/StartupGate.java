@@ -1,6 +1,7 @@
 package io.bwbroker.core.recovery;
 
 import io.bwbroker.core.signalling.BorderChannel;
+import io.bwbroker.core.signalling.SessionTable;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.Scheduler;
@@ -15,8 +16,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Delays the calls of a domain whose nodes have all restarted, until every neighbour that is not written off has vouched for its state, or the
- * operator has. Each neighbour knows only its own border. The gate has no timeout.
+ * Delays the calls of a domain whose nodes have all restarted, until a quorum of the witnesses and every neighbour that is neither absent nor
+ * written off have vouched for its state, or the operator has. Each neighbour knows only its own border. The gate has no timeout.
  */
 public final class StartupGate {
     private final LeaderLog log;
@@ -34,6 +35,7 @@ public final class StartupGate {
 
     private boolean closed;
     private boolean resolvingHolds;
+    private boolean hasWitnessQuorum;
 
     StartupGate(
             LeaderLog log,
@@ -71,11 +73,26 @@ public final class StartupGate {
         return !closed || resolvingHolds;
     }
 
+    /** Returns whether the state may lack an answer that only the witnesses know. */
+    boolean awaitsWitnesses() {
+        return closed && !hasWitnessQuorum;
+    }
+
     /** Returns the neighbours that keep the gate closed. */
     List<String> listAwaitedNeighbours() {
+        if (!closed) {
+            return List.of();
+        }
+        Set<String> witnessIds = listAwaitedWitnesses();
         return neighbours.getNeighbours().stream()
-                .filter(id -> closed && !vouchingIds.contains(id) && !neighbours.isWrittenOff(id))
+                .filter(id -> !vouchingIds.contains(id)
+                        && !neighbours.isWrittenOff(id)
+                        && (!neighbours.witnesses().isAbsent(id) || witnessIds.contains(id)))
                 .toList();
+    }
+
+    Set<String> listAwaitedWitnesses() {
+        return closed ? neighbours.listAwaitedWitnesses(this::hasEvidence) : Set.of();
     }
 
     boolean hasEvidence(String neighbourId) {
@@ -91,10 +108,8 @@ public final class StartupGate {
 
     /** {@code evidence} shows no loss. */
     void addEvidence(String neighbourId, Evidence evidence) {
-        depthsByNeighbour.put(neighbourId, NeighbourScan.FULL_DEPTH);
-        if (evidence.hasDepth()) {
-            updateDepth(neighbourId, evidence.getDepth());
-        }
+        depthsByNeighbour.put(neighbourId, 0);
+        updateDepth(neighbourId, evidence.getDepth());
         if (evidence.getIncomplete()) {
             vouchingIds.remove(neighbourId);
         } else {
@@ -116,13 +131,13 @@ public final class StartupGate {
             setClosed(false);
             return true;
         }
+        hasWitnessQuorum |= listAwaitedWitnesses().isEmpty();
         if (resolvingHolds) {
             return false;
         }
         // The evidence of an open session is in flight.
-        resolvingHolds =
-                depthsByNeighbour.keySet().containsAll(vouchingIds.isEmpty() ? awaitedIds : sessions.listConnected())
-                        || neighbours.hasIncompleteWriteOff();
+        List<String> expectedIds = hasWitnessQuorum || !vouchingIds.isEmpty() ? sessions.listConnected() : awaitedIds;
+        resolvingHolds = depthsByNeighbour.keySet().containsAll(expectedIds) || neighbours.hasIncompleteWriteOff();
         return resolvingHolds;
     }
 

@@ -298,7 +298,10 @@ final class HoldHandler {
         LocalAttempt local = participation.local;
         long holdSeq = participation.hold.getSeq();
         participations.remove(local);
-        if (participation.revocable || (local.isOrigin() && !participation.recovering)) {
+        if (participation.revocable
+                || (local.isOrigin()
+                        && !participation.recovering
+                        && local.attempt().getTerm() == log.getTerm())) {
             log.append(LogRecord.newBuilder().setAbortHold(holdSeq));
         } else {
             refusals.replaceHoldWithTombstone(local, holdSeq, "", "the attempt was aborted");

@@ -4,6 +4,7 @@ import static io.bwbroker.node.http.Route.Access.OPERATOR;
 
 import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.RecoveryReport;
+import io.bwbroker.core.api.ResumeOptions;
 import io.bwbroker.node.http.ApiCall;
 import io.bwbroker.node.http.Route;
 import io.bwbroker.node.http.RouteTable;
@@ -26,11 +27,12 @@ public record RecoveryRoutes(BrokerService broker) {
     }
 
     private void resumeAdmission(ApiCall call) {
-        boolean force = JsonReader.parseBody(call.getBody(), List.of("force"))
-                .getField("force")
-                .getBooleanOrFalse();
+        JsonReader body = JsonReader.parseBody(call.getBody(), List.of("force", "abandon_deposits"));
+        ResumeOptions options = new ResumeOptions(
+                body.getField("force").getBooleanOrFalse(),
+                body.getField("abandon_deposits").getBooleanOrFalse());
         call.<RecoveryReport>callBroker(
-                callback -> broker.resumeAdmission(call.getCredential().getId(), force, callback),
+                callback -> broker.resumeAdmission(call.getCredential().getId(), options, callback),
                 report -> call.respond(createResponse(report)));
     }
 
@@ -40,6 +42,11 @@ public record RecoveryRoutes(BrokerService broker) {
             json.writeNumberField("recovered_count", report.recoveredCount());
             json.writeNumberField("incarnation", report.incarnation());
             json.writeBooleanField("configuration_lost", report.configLost());
+            json.writeBooleanField("follows_restore", report.followsRestore());
+            Json.writeStrings(json, "awaited_witnesses", report.awaitedWitnesses());
+            if (report.missingDepositsUntilMs() > 0) {
+                Json.writeTimeMs(json, "deposits_missing_until", report.missingDepositsUntilMs());
+            }
             Json.writeStrings(json, "blocked_links", report.blockedLinks());
             if (report.resumedAtMs() > 0) {
                 Json.writeTimeMs(json, "resumed_at", report.resumedAtMs());
@@ -57,7 +64,7 @@ public record RecoveryRoutes(BrokerService broker) {
         });
     }
 
-    private static String formatName(Enum<?> constant) {
+    static String formatName(Enum<?> constant) {
         return constant.name().toLowerCase(Locale.ROOT);
     }
 }

@@ -2,6 +2,7 @@ package io.bwbroker.node.routes;
 
 import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.node.backup.RecoveryRoutes;
+import io.bwbroker.node.backup.WitnessRoutes;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.http.ApiCounters;
 import io.bwbroker.node.http.ApiThreads;
@@ -62,7 +63,8 @@ public final class ApiServer implements AutoCloseable {
         Executor worker = threads.worker();
         ApiCounters counters = new ApiCounters();
         Listings listings = new Listings(store, stateLoop, worker, limits);
-        Supplier<Scrape> scraper = () -> new Scrape(identity, broker.getLocalView(), replica, neighbours, counters);
+        Supplier<Scrape> scraper = () -> new Scrape(
+                identity, broker.getLocalView(), broker.findLocalWitnessReport(), replica, neighbours, counters);
         LocalDomain localDomain =
                 new LocalDomain(domain, stateLoop, broker, store, neighbours, identity, threads.fatalErrorHandler());
         new ReservationRoutes(domain, broker, counters, listings).addTo(routes);
@@ -72,6 +74,7 @@ public final class ApiServer implements AutoCloseable {
         new ConfigRoutes(domain, broker, worker).addTo(routes);
         new ReconciliationRoutes(localDomain, worker, listings).addTo(routes);
         new RecoveryRoutes(broker).addTo(routes);
+        new WitnessRoutes(broker).addTo(routes);
         new DisruptionRoutes(broker, listings).addTo(routes);
         new EventRoutes(broker, stateLoop).addTo(routes);
         dispatcher = new Dispatcher(

@@ -4,18 +4,23 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.RecoveryReport;
+import io.bwbroker.core.api.ResumeOptions;
 import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Link;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
+import io.bwbroker.proto.WitnessState;
 import io.bwbroker.proto.WriteOffResult;
 import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.Federation;
 import io.bwbroker.simulation.federation.SimulatedNode;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Checks a federation in which the domain {@code deadId} stays down, and no other fault remains. */
 public record DeadCarrierChecker(CheckedFederation checked, String deadId) {
@@ -68,7 +73,8 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId) {
                     .<RecoveryReport>callBroker(
                             federation.getDomain(neighbourId).getLeader(),
                             "resume",
-                            (broker, callback) -> broker.resumeAdmission("operator", false, callback));
+                            (broker, callback) ->
+                                    broker.resumeAdmission("operator", new ResumeOptions(false, false), callback));
         }
     }
 
@@ -128,13 +134,29 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId) {
                                         request)));
     }
 
-    /** A restarted origin keeps the holds of a group, of which the dead neighbour may have committed another member. */
+    /**
+     * A restarted origin keeps the holds of a group, of which the dead neighbour may have committed another member. It also keeps
+     * an undecided attempt while it has no quorum of witnesses without the dead neighbour, which may have stored a refusal.
+     */
     private boolean awaitsResume(Hold hold) {
         String originId = Envelope.parseAttempt(hold.getAttempt()).getDomains(0);
         Reservation reservation = checked.model()
                 .getDomain(originId)
                 .findReservation(hold.getAllocation().getReservationId());
-        return (reservation == null || !reservation.getGroupId().isEmpty()) && isUnverified(originId);
+        return isUnverified(originId)
+                && (reservation == null
+                        || !reservation.getGroupId().isEmpty()
+                        || (reservation.getPhase() == Phase.UNDECIDED && needsDeadWitness(originId)));
+    }
+
+    private boolean needsDeadWitness(String originId) {
+        WitnessState row = checked.federation().getDomain(originId).listNodes().stream()
+                .max(Comparator.comparingInt(SimulatedNode::getAppliedCount))
+                .map(node -> node.getDiskStore().get(Table.WITNESS_STATE.getFirstKey(), WitnessState.parser()))
+                .orElse(WitnessState.getDefaultInstance());
+        return row.getSet().getMemberIdsCount() == 0
+                || Stream.of(row.getSet().getMemberIdsList(), row.getSet().getNextMemberIdsList())
+                        .anyMatch(ids -> ids.contains(deadId) && ids.size() < 3);
     }
 
     private boolean isUnverified(String domainId) {

@@ -8,6 +8,7 @@ import com.google.protobuf.Parser;
 import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.api.ResumeOptions;
 import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.store.KeyValueStore;
@@ -157,8 +158,14 @@ public final class RecoveryChecker implements Observer {
         return callLeader(domainId, (node, callback) -> node.getBroker().getRecovery(callback));
     }
 
+    /** With {@code force} it also gives up the deposits that no quorum of the witnesses has returned. */
     public ClientCall<RecoveryReport> resume(String domainId, boolean force) {
-        return callLeader(domainId, (node, callback) -> node.getBroker().resumeAdmission("operator", force, callback));
+        return resume(domainId, new ResumeOptions(force, /* abandonsDeposits= */ force));
+    }
+
+    public ClientCall<RecoveryReport> resume(String domainId, ResumeOptions options) {
+        return callLeader(
+                domainId, (node, callback) -> node.getBroker().resumeAdmission("operator", options, callback));
     }
 
     /** The call stays unanswered if the domain has no leader. */

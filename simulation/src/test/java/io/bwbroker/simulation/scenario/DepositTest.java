@@ -8,13 +8,10 @@ import static io.bwbroker.simulation.scenario.FeedScenario.START_S;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.config.DescriptorSerials;
 import io.bwbroker.core.model.feed.Deposits;
-import io.bwbroker.core.model.ledger.History;
-import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DepositChunk;
@@ -32,7 +29,6 @@ import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.WriteOffResult;
 import io.bwbroker.simulation.check.ClientCall;
-import io.bwbroker.simulation.federation.AbstractGroup;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.FederationSpec;
 import io.bwbroker.simulation.federation.ReplicationGroup.Disk;
@@ -41,7 +37,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -203,10 +198,10 @@ class DepositTest {
         assertThat(deposits.getFeed("labelled").listBooked()).hasSize(1);
     }
 
-    /** The neighbour that is down has the only trace of the request, so the origin refuses its retry. */
+    /** The neighbour that is down has the only trace of the request, and the origin cannot reach the last domain. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void returnedCommitReplacesTheRefusalOfItsRetry(boolean isGroup) {
+    void retryIsNotRefusedWhileItsCommitMayReturn(boolean isGroup) {
         Snapshot backup = scenario.createSnapshot("d0");
         deposits.dropDepositsTo("a");
         ReservationRequest.Builder request =
@@ -222,7 +217,10 @@ class DepositTest {
         scenario.stop("d0");
         deposits.dropDepositsTo();
         restoreOriginWithForce(backup);
-        assertThat(sendRequest.get()).extracting(Reservation::getPhase).containsOnly(Phase.REFUSED);
+        assertUnavailable(
+                isGroup ? deposits.reserveGroup("match", requests, Map.of()) : deposits.reserve("m1", request));
+        assertUnavailable(scenario.await(scenario.checker.release("d0", "unknown")));
+        assertUnavailable(deposits.readFeed("unknown"));
 
         scenario.start("b");
         scenario.finish();
@@ -338,13 +336,10 @@ class DepositTest {
         assertThat(chain.base.getCounts("d3").getChargeCount()).isEqualTo(isGroup ? 2 : 1);
     }
 
-    /**
-     * The known issue recovery-43: the retry must get its outcome while x, which is on no route, is down. The group's deposit
-     * has returned, and the plain request no longer fits.
-     */
+    /** x is on no route, and down. The group's deposit has returned, and the plain request no longer fits. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void expectedFailureRetryOfAnAbortedHoldWaitsForAnUnrelatedNeighbour(boolean isGroup) {
+    void retryOfAnAbortedHoldWaitsForNoUnrelatedNeighbour(boolean isGroup) {
         WriteOffScenario chain = new WriteOffScenario(
                 WriteOffScenario.createSpec().addDomain("x", 1).addLink("x", "x", "d0", 1_000));
         chain.base.changeConfig(
@@ -365,21 +360,19 @@ class DepositTest {
         chain.base.deliverAllSignals();
         chain.restart("d0");
         assertUnavailable(chain.base.await(sendRequest.get()));
+        if (!isGroup) {
+            ReservationRequest.Builder blocker =
+                    request.toBuilder().setDestination(LOCAL_SITE).setMbps(8_000);
+            assertThat(chain.reserve("blocker", blocker).getPhase()).isEqualTo(Phase.CONFIRMED);
+        }
         chain.base.start("t");
         chain.base.runForMs(10_000);
-        if (!isGroup) {
-            assertThat(chain.reserve("blocker", request.toBuilder().setMbps(8_000))
-                            .getPhase())
-                    .isEqualTo(Phase.CONFIRMED);
-        }
 
-        assertUnavailable(chain.base.await(sendRequest.get()));
-        assertUnavailable(chain.base.await(sendRequest.get()));
-
-        chain.base.start("x");
-        chain.base.runForMs(10_000);
         chain.base.await(sendRequest.get()).getValue();
+
         assertThat(chain.getReservation("m1").getPhase()).isEqualTo(isGroup ? Phase.CONFIRMED : Phase.REFUSED);
+        chain.base.start("x");
+        chain.base.finish();
     }
 
     /** b has committed the first attempt, and the only other route is full when the retry is repeated. */
@@ -764,23 +757,28 @@ class DepositTest {
         assertThat(Deposits.isDeposited(expected)).isTrue();
     }
 
-    /** The known issue recovery-41: the credits must stay 0. Only t has the deposit, and it is down during the second write-off. */
+    /** Only the witness t has the deposit, so the write-off cannot be repeated before t is back. */
     @Test
-    void expectedFailureWriteOffBeforeTheDepositReturnsChangesTheCredit() {
+    void repeatedWriteOffKeepsTheCreditOfItsDeposit() {
         WriteOffScenario chain = new WriteOffScenario();
         chain.reserve("feed", chain.createRequest(600));
         Snapshot backup = chain.base.createSnapshot("d0");
         writeOffDuringRelease(chain, "d0", "d1");
         assertThat(chain.getReservation("feed").getHopsList()).allMatch(hop -> hop.getCreditMicros() == 0);
+        chain.base.runForMs(4_000);
 
         chain.base.stop("t");
         chain.base.restore("d0", backup);
-        chain.restart("d0");
-        chain.writeOff("d0", "d1");
+        assertForcedResumeFails(chain.base, "d0");
+        assertUnavailable(chain.base.await(chain.startWriteOff("d0", "d1")));
         chain.base.start("t");
-        chain.base.runForMs(10_000);
+        chain.base.runForMs(3_000);
+        chain.base
+                .await(chain.base.checker.resume("d0", RollbackScenario.FORCE))
+                .getValue();
+        chain.writeOff("d0", "d1");
 
-        assertThat(chain.getReservation("feed").getHopsList()).allMatch(hop -> hop.getCreditMicros() > 0);
+        assertThat(chain.getReservation("feed").getHopsList()).allMatch(hop -> hop.getCreditMicros() == 0);
     }
 
     /** The credit of a crossed release has no disruption that would show the write-off. */
@@ -826,9 +824,9 @@ class DepositTest {
         assertThat(chain.listCredits("d1", "feed")).hasSize(1);
     }
 
-    /** The known issue recovery-46: the credits must not change. Only t has the deposit, and it is down when d0 resumes with force. */
+    /** Only the witness t has the deposit, and the record of d1 arrives first. */
     @Test
-    void expectedFailureRecordOfAReturnedCarrierChangesThePresumedCredits() {
+    void recordOfAReturnedCarrierKeepsThePresumedCredits() {
         WriteOffScenario chain = new WriteOffScenario();
         chain.reserve("feed", chain.createRequest(0));
         Snapshot backup = chain.base.createSnapshot("d0");
@@ -842,12 +840,13 @@ class DepositTest {
 
         chain.base.restore("d0", backup);
         chain.base.stop("t");
-        chain.restart("d0");
+        assertForcedResumeFails(chain.base, "d0");
         chain.base.start("t");
-        chain.base.runForMs(20_000);
+        chain.base.startAndResume("d0");
+        chain.base.runForMs(10_000);
 
         assertThat(chain.getReservation("feed").getPhase()).isEqualTo(Phase.RELEASED);
-        assertThat(chain.getReservation("feed").getHops(0).getCreditMicros()).isLessThan(presumedCreditMicros);
+        assertThat(chain.getReservation("feed").getHops(0).getCreditMicros()).isEqualTo(presumedCreditMicros);
     }
 
     /** The site has capacity for only one of the two reservations. */
@@ -1016,25 +1015,23 @@ class DepositTest {
     }
 
     @Test
-    void expectedFailureOutageReturnsAfterItsWithdrawalGotNotFound() {
+    void abandonedOutageStaysWithdrawn() {
         Snapshot backup = scenario.createSnapshot("a");
-        Outage outage = declareOutage();
+        declareOutage();
         scenario.stop("d0");
         scenario.stop("z");
         scenario.restore("a", backup);
-        scenario.start("a");
-        scenario.runForMs(3_000);
-        scenario.await(scenario.checker.resume("a", /* force= */ true)).getValue();
-        ClientCall<Boolean> withdrawal =
+        assertForcedResumeFails(scenario, "a");
+        Supplier<ClientCall<Boolean>> withdrawal = () ->
                 deposits.callBroker("a", (broker, callback) -> broker.withdrawOutage("operator", "cut", callback));
+        assertUnavailable(withdrawal.get());
+        scenario.await(scenario.checker.resume("a", RollbackScenario.ABANDON)).getValue();
+        assertThat(RestoreTest.getFailureKind(withdrawal.get())).isEqualTo(Reply.Kind.NOT_FOUND);
 
-        scenario.startAndResume("d0", "z");
-        scenario.runForMs(3_000);
+        scenario.startAndResume("d0", "z", "a");
+        scenario.finish();
 
-        assertThat(RestoreTest.getFailureKind(withdrawal)).isEqualTo(Reply.Kind.NOT_FOUND);
-        assertThat(deposits.<Outage>callBroker("a", (broker, callback) -> broker.getOutage("cut", callback))
-                        .getValue())
-                .isEqualTo(outage);
+        assertThat(RestoreTest.getFailureKind(withdrawal.get())).isEqualTo(Reply.Kind.NOT_FOUND);
     }
 
     @Test
@@ -1065,27 +1062,6 @@ class DepositTest {
     }
 
     @Test
-    void answerWaitsForOneConnectedNeighbour() {
-        scenario.runForMs(100);
-        deposits.dropDepositsTo("a", "b");
-        assertThat(deposits.reserve("local", createRequest("d0", 1_000)).getReply())
-                .isInstanceOfSatisfying(
-                        Reply.Failure.class,
-                        failure -> assertThat(failure.kind()).isEqualTo(Reply.Kind.UNAVAILABLE));
-        assertThat(deposits.reserve("remote", createRequest("z", 1_000))
-                        .getValue()
-                        .getPhase())
-                .isEqualTo(Phase.CONFIRMED);
-
-        deposits.dropDepositsTo("a");
-
-        assertThat(deposits.reserve("local", createRequest("d0", 1_000))
-                        .getValue()
-                        .getPhase())
-                .isEqualTo(Phase.CONFIRMED);
-    }
-
-    @Test
     void isolatedDomainAnswersAndDepositsLater() {
         Snapshot backup = scenario.createSnapshot("d0");
         scenario.stop("a");
@@ -1112,42 +1088,6 @@ class DepositTest {
         assertThat(deposits.getFeed("local").listBooked()).containsExactly(expected);
     }
 
-    /** b gets the later deposit before the origin has recovered the earlier one from a. A further restore may come in between. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void laggingNeighbourGetsTheRecoveredDeposits(boolean isRestoredAgain) {
-        Snapshot backup = scenario.createSnapshot("d0");
-        deposits.dropDepositsTo("b");
-        Map<String, ReservationRequest> requests = new TreeMap<>();
-        ReservationRequest.Builder request = createRequest("d0", 10);
-        IntStream.range(0, 16).forEach(index -> request.putLabels("label" + index, "v".repeat(200)));
-        IntStream.range(0, 100).forEach(index -> requests.put("member" + index, request.build()));
-        GroupStatus expected =
-                deposits.reserveGroup("first", requests, Map.of()).getValue();
-        scenario.stop("a");
-        scenario.stop("d0");
-        deposits.dropDepositsTo();
-        restoreOriginWithForce(backup);
-        deposits.reserve("second", createRequest("d0", 1_000)).getValue();
-        if (isRestoredAgain) {
-            scenario.stop("d0");
-            scenario.start("a");
-            restoreOriginAndScanLast("b", backup);
-        } else {
-            scenario.start("a");
-        }
-        scenario.runForMs(10_000);
-
-        scenario.stop("a");
-        restoreOriginWithForce(backup);
-
-        assertThat(deposits.<GroupStatus>callBroker(
-                                "d0", (broker, callback) -> broker.getGroup(CUSTOMER, "first", callback))
-                        .getValue())
-                .isEqualTo(expected);
-        assertThat(deposits.getFeed("second").listBooked()).hasSize(1);
-    }
-
     /** The log position that follows the first request is the last one that the neighbours get. */
     @Test
     void lastDepositRevealsARollback() {
@@ -1162,38 +1102,6 @@ class DepositTest {
         scenario.runForMs(10_000);
 
         assertThat(deposits.getFeed("second").listBooked()).containsExactly(expected);
-    }
-
-    @Test
-    void neighbourStoresDepositsUpToItsQuota() {
-        Properties settings = new Properties();
-        settings.setProperty("bwbroker.maxDepositBytes", "4096");
-        RollbackScenario chain = new RollbackScenario(
-                FederationSpec.createChain(2, 1, RollbackScenario.CAPACITY_MBPS),
-                AbstractGroup::new,
-                BrokerOptions.fromProperties(settings, 1L << 30));
-        chain.runForMs(100);
-
-        for (int index = 0; index < 100; index++) {
-            if (index == 50) {
-                chain.stop("d1");
-                chain.start("d1");
-            }
-            assertThat(chain.await(chain.checker.reserve(
-                                    "d0",
-                                    "local" + index,
-                                    createRequest("d0", 1).build()))
-                            .getValue()
-                            .getPhase())
-                    .isEqualTo(Phase.CONFIRMED);
-        }
-
-        List<DepositChunk> stored = new History(
-                        chain.federation.getDomain("d1").getLeader().getDiskStore())
-                .listRows(Table.DEPOSIT_CHUNK, DepositChunk.parser());
-        assertThat(stored.stream().mapToInt(chunk -> chunk.getContent().size()).sum())
-                .isBetween(2_048, 4_096 + 1_024);
-        chain.finish();
     }
 
     @Test
@@ -1218,10 +1126,8 @@ class DepositTest {
         deposits.reserve("local", createRequest("d0", 1_000));
         scenario.rewriteBorderMessages(message -> {
             if (message.getScanPage().getRecordsCount() > 0) {
-                DepositChunk.Builder chunk = message.getScanPageBuilder()
-                        .clearChecksum()
-                        .getRecordsBuilder(0)
-                        .getDepositChunkBuilder();
+                DepositChunk.Builder chunk =
+                        message.getScanPageBuilder().getRecordsBuilder(0).getDepositChunkBuilder();
                 chunk.setId(chunk.getId() + 1);
             }
         });
@@ -1232,6 +1138,15 @@ class DepositTest {
 
         assertThat(scenario.getRecovery("d0").neighbours().values())
                 .containsOnly(RecoveryReport.NeighbourState.UNVERIFIED);
+    }
+
+    /** Starts the restored domain, whose witnesses have no quorum. */
+    private static void assertForcedResumeFails(RollbackScenario scenario, String domainId) {
+        scenario.start(domainId);
+        scenario.runForMs(3_000);
+        assertThat(RestoreTest.getFailureKind(
+                        scenario.await(scenario.checker.resume(domainId, RollbackScenario.FORCE))))
+                .isEqualTo(Reply.Kind.CONFLICT);
     }
 
     private static void assertUnavailable(ClientCall<?> call) {

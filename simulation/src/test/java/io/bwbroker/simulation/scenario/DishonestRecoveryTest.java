@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.RecoveryReport;
+import io.bwbroker.core.recovery.ScanResponder;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.Evidence;
 import io.bwbroker.proto.Reservation.Phase;
+import io.bwbroker.proto.ScanChecksum;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.Envelope;
@@ -153,7 +155,10 @@ class DishonestRecoveryTest {
                 return envelope;
             }
             List<BorderRecord> records = rewriter.apply(message.getScanPage().getRecordsList());
-            message.getScanPageBuilder().clearChecksum().clearRecords().addAllRecords(records);
+            message.getScanPageBuilder()
+                    .setChecksum(ScanResponder.extendChecksum(ScanChecksum.getDefaultInstance(), records))
+                    .clearRecords()
+                    .addAllRecords(records);
             return createEnvelope(
                     envelope.from(), envelope.to(), message.build().toByteString());
         });

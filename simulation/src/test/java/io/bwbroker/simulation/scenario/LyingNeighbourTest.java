@@ -10,6 +10,7 @@ import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.DomainView.LinkLoad;
 import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.api.ResumeOptions;
 import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.core.model.codec.SignalCodec;
 import io.bwbroker.proto.BorderMessage;
@@ -89,7 +90,7 @@ class LyingNeighbourTest {
 
     private void assertHonestRequestSucceeds() {
         // A liar can keep its restored neighbour from finishing the scan.
-        callBroker("b", broker -> broker.resumeAdmission("operator", true, _ -> {}));
+        callBroker("b", broker -> broker.resumeAdmission("operator", new ResumeOptions(true, true), _ -> {}));
         federation.getScheduler().runForMs(7_000);
         List<Reply<Reservation>> replies = new ArrayList<>();
         callBroker(

@@ -26,28 +26,8 @@ class RecoveryProgressTest {
     private RollbackScenario scenario = new RollbackScenario(4, 3);
 
     @ParameterizedTest
-    @CsvSource({
-        "1, false, false",
-        "1, true, false",
-        "2, false, false",
-        "2, true, false",
-        "1, false, true",
-        "1, true, true",
-        "2, false, true",
-        "2, true, true"
-    })
-    void holdBeyondRestoredTransitDomainsWaitsForNoScan(int restoredCount, boolean replaces, boolean hasOldOrigin) {
-        if (hasOldOrigin) {
-            // As adc90eb, d0 keeps no deposits and answers no query for one record.
-            scenario.rewriteBorderMessages("d0", message -> {
-                if (message.hasEvidence()) {
-                    message.getEvidenceBuilder().clearLastDeposit();
-                }
-                if (message.hasCommitAnswer()) {
-                    message.setEvidenceRequest(true);
-                }
-            });
-        }
+    @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+    void holdBeyondRestoredTransitDomainsWaitsForNoScan(int restoredCount, boolean replaces) {
         List<String> restoredIds = List.of("d1", "d2").subList(0, restoredCount);
         scenario.reserve("old", 1_000);
         List<Snapshot> backups =

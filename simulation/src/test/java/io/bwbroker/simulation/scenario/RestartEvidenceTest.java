@@ -96,6 +96,7 @@ class RestartEvidenceTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void waitingDomainResolvesHoldsAndStartsNoAttempt(boolean isGroup) {
+        pinWitness("d0");
         scenario.stop("d2");
         scenario.dropSignals("d0", "d1", Signal.Type.HELD);
         ReservationRequest request = Scenario.createRequest("d1", "d0", 1_000);
@@ -118,9 +119,9 @@ class RestartEvidenceTest {
         assertThat(scenario.getCounts("d0").getChargeCount()).isOne();
     }
 
-    /** The known issue recovery-26: d0 must not charge. It is down while the lost state refuses the request, so it keeps its hold and vouches. */
+    /** d0 is down while the lost state refuses the request, so it keeps its hold and vouches. Only the witness d2 has the refusal. */
     @Test
-    void expectedFailureWaitingDomainCommitsAttemptThatItsLostStateHasAborted() {
+    void waitingDomainCommitsNoAttemptThatItsLostStateHasAborted() {
         scenario.dropSignals("d0", "d1", Signal.Type.HELD);
         scenario.checker.reserve("d1", "west", Scenario.createRequest("d1", "d0", 1_000));
         Snapshot snapshot = scenario.createSnapshot("d1");
@@ -134,14 +135,18 @@ class RestartEvidenceTest {
 
         scenario.start("d0", "d1");
         scenario.runForMs(6_000);
+        assertThat(scenario.getRecovery("d1").awaitedWitnesses()).containsExactly("d2");
+        scenario.start("d2");
+        scenario.finish();
 
-        assertThat(getHoldCount("d0")).isZero();
-        assertThat(scenario.getCounts("d0").getChargeCount()).isOne();
+        assertThat(scenario.getCounts("d0").getChargeCount()).isZero();
+        assertThat(reserve("d1", "west", "d0", 1_000).getValue()).isEqualTo(refused);
     }
 
     /** d1 sends {@code COMMIT} before its decision is durable. */
     @Test
     void waitingDomainCommitsAttemptThatItsPathHasCommitted() {
+        pinWitness("d0");
         scenario.stop("d2");
         scenario.dropSignals("d0", "d1", Signal.Type.HELD);
         scenario.checker.reserve("d1", "west", Scenario.createRequest("d1", "d0", 1_000));
@@ -655,6 +660,11 @@ class RestartEvidenceTest {
                         .getReason())
                 .isEqualTo(Refusal.Reason.CAPACITY);
         scenario.finish();
+    }
+
+    private void pinWitness(String witnessId) {
+        scenario.pinWitnesses("d1", witnessId).getValue();
+        scenario.runForMs(500);
     }
 
     private void takeOverLink() {

@@ -2,6 +2,8 @@ package io.bwbroker.simulation.scenario;
 
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.RecoveryReport;
+import io.bwbroker.core.api.ResumeOptions;
+import io.bwbroker.core.api.WitnessReport;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
@@ -20,6 +22,7 @@ import io.bwbroker.simulation.federation.FederationSpec;
 import io.bwbroker.simulation.federation.ReplicationGroup;
 import io.bwbroker.simulation.federation.ReplicationGroup.Disk;
 import io.bwbroker.simulation.federation.SimulatedDomain;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -29,6 +32,8 @@ import java.util.stream.IntStream;
 /** A chain of domains with links of 20 Gbps, in which a test makes domains lose their state. */
 final class RollbackScenario {
     static final long CAPACITY_MBPS = 20_000;
+    static final ResumeOptions FORCE = new ResumeOptions(/* force= */ true, /* abandonsDeposits= */ false);
+    static final ResumeOptions ABANDON = new ResumeOptions(/* force= */ true, /* abandonsDeposits= */ true);
 
     final Federation federation;
     final RecoveryChecker checker;
@@ -77,6 +82,17 @@ final class RollbackScenario {
 
     RecoveryReport getRecovery(String domainId) {
         return await(checker.getRecovery(domainId)).getValue();
+    }
+
+    ClientCall<WitnessReport> pinWitnesses(String domainId, String... witnessIds) {
+        return await(checker.callLeader(
+                domainId, (node, callback) -> node.getBroker().pinWitnesses(List.of(witnessIds), callback)));
+    }
+
+    WitnessReport getWitnesses(String domainId) {
+        return await(checker.<WitnessReport>callLeader(
+                        domainId, (node, callback) -> node.getBroker().getWitnesses(callback)))
+                .getValue();
     }
 
     StateHeader getCounts(String domainId) {
@@ -134,11 +150,13 @@ final class RollbackScenario {
         federation.getNetwork().setInterceptor(envelope -> envelope.matches(from, to, type));
     }
 
-    /** Makes the neighbours of {@code domainId} look like those of a release that keeps no deposits, and restarts it. */
+    /** Makes all witnesses refuse deposits, as those of the previous release do beyond their quota, and restarts {@code domainId}. */
     void disableDeposits(String domainId) {
         rewriteBorderMessages(message -> {
-            if (message.hasEvidence()) {
-                message.getEvidenceBuilder().clearLastDeposit();
+            if (message.hasDepositBatch()) {
+                message.getDepositBatchBuilder().clearChunks();
+            } else if (message.hasDepositAcknowledgement()) {
+                message.setDepositQuotaExceeded(true);
             }
         });
         runForMs(100);

@@ -26,6 +26,7 @@ import io.bwbroker.core.origin.transactions.OpenOperations;
 import io.bwbroker.core.origin.transactions.Transactions;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.PendingBorders;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Group;
@@ -165,7 +166,12 @@ public record GroupHandler(
             answerAfter(stored, this::findPendingOperation, call);
             return;
         }
-        checkMembersRecovered(createKey(submission.group));
+        PendingBorders borders = new PendingBorders(state, log);
+        if (!submission.revisions.isEmpty()
+                || submission.requests.values().stream()
+                        .anyMatch(request -> borders.mayReturnCommit(request.getDestination(), request.getPath()))) {
+            checkMembersRecovered(createKey(submission.group));
+        }
         GroupSize.checkFeeds(feeds, submission.group.getCustomer(), submission.listReferencedIds());
         Runnable retry = () -> loadAndStart(submission, call);
         if (submission.listReferencedIds().stream()

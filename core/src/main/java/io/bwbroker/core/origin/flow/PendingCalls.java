@@ -49,7 +49,7 @@ public final class PendingCalls {
             }
         }
 
-        /** Delays each value that passes {@code condition} until a neighbour has the deposits of the state that it was derived from. */
+        /** Delays each value that passes {@code condition} until the witnesses have the deposits of the state that it was derived from. */
         public void awaitDepositIf(Predicate<T> condition) {
             needsDeposit = condition;
         }
@@ -161,7 +161,7 @@ public final class PendingCalls {
         this.log = log;
         this.scheduler = scheduler;
         this.timeoutCheck = scheduler.createPeriodicCheck(this::checkTimeouts);
-        deposits.setListener(this::sendDelayedAnswers);
+        deposits.addListener(this::sendDelayedAnswers);
     }
 
     public <T> PendingCall<T> open(Consumer<Reply<T>> callback) {

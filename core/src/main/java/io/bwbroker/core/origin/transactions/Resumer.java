@@ -11,7 +11,6 @@ import io.bwbroker.core.origin.releases.Releases;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
-import io.bwbroker.core.state.RecoveryStates;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.Group;
@@ -63,9 +62,11 @@ public final class Resumer {
     /** Unless {@code newAdmitting}, only the holds of undecided requests are resolved, and no new attempt starts. Requests that {@code mayBeRecovered} wait. */
     public void resumeAll(boolean newAdmitting, Predicate<Reservation> mayBeRecovered) {
         admitting = newAdmitting;
-        if (!RecoveryStates.hasPendingScans(state.getHeaderView().getRecovery())) {
-            state.getOpenReservations()
-                    .forEach(open -> transactions.removeIfAwaitingLostAttempt(Reservations.createKey(open)));
+        for (Reservation open : state.getOpenReservations()) {
+            Transaction.Member member = transactions.findMember(Reservations.createKey(open));
+            if (member != null && !member.getTransaction().mayHaveLostAttempt()) {
+                transactions.removeIfAwaitingLostAttempt(member.key);
+            }
         }
         Map<ByteString, LocalAttempt> attemptsByKey = new HashMap<>();
         for (LocalAttempt local : participant.listOwnAttempts()) {

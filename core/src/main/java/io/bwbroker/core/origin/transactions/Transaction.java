@@ -24,6 +24,7 @@ import io.bwbroker.core.origin.releases.Release;
 import io.bwbroker.core.origin.routing.RouteSearch;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.PendingBorders;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.Hop;
@@ -71,7 +72,8 @@ public final class Transaction {
 
         /** Rule 6: a state that is lost, or a leader of an earlier release, may have answered "confirmed". */
         public boolean mayBeConfirmed() {
-            return (lostAttempt != null && !isDecided()) || (inherited && reservation.getPhase() == Phase.COMMITTING);
+            return ((lostAttempt != null || awaitsLostAttempt) && !isDecided())
+                    || (inherited && reservation.getPhase() == Phase.COMMITTING);
         }
 
         @Override
@@ -218,16 +220,16 @@ public final class Transaction {
         return !isDecided() && !canBeRefused();
     }
 
-    /** Returns whether the negotiation has ended without an outcome, because the last domain has an attempt that this origin has lost. */
+    /** Returns whether the negotiation has ended without an outcome, because a neighbour may yet return an attempt that this origin has lost. */
     boolean awaitsLostAttempt() {
         return awaitsLostAttempt;
     }
 
-    /** Asks the last domain again if the lost attempt was only held there, because no scan reports its abort. */
+    /** Negotiates again unless the last domain has committed the lost attempt, because no scan reports its abort. */
     void renegotiateIfLostAttemptHeld() {
         // A recovery drops the members whose commits have returned.
         if (awaitsLostAttempt
-                && Objects.requireNonNull(lostAttempt).getLostAttemptHeld()
+                && (lostAttempt == null || lostAttempt.getLostAttemptHeld())
                 && members.stream().allMatch(member -> member.equals(transactions.findMember(member.key)))) {
             awaitsLostAttempt = false;
             renegotiate();
@@ -571,9 +573,9 @@ public final class Transaction {
         if (transactions.negotiations.reportsLostAttempt(refused.getRefusal())) {
             lostAttempt = refused.getRefusal();
         }
-        // A later refusal does not show that the lost attempt is aborted. A write-off ends the request in either case.
-        awaitsLostAttempt =
-                lostAttempt != null && transactions.negotiations.hasPendingScans() && !refused.getNeverConfirmed();
+        // A write-off ends the request in either case.
+        awaitsLostAttempt = (transactions.negotiations.reportsLostAttempt(refused.getRefusal()) || mayHaveLostAttempt())
+                && !refused.getNeverConfirmed();
         if (awaitsLostAttempt) {
             abortAction = () -> {};
             if (permit != null) {
@@ -594,6 +596,16 @@ public final class Transaction {
                     }
                 })
                 .runWhenDurable(this::finish);
+    }
+
+    /** Returns whether a scan may yet return a commit of this request, which would contradict its refusal. */
+    boolean mayHaveLostAttempt() {
+        if (!transactions.negotiations.hasPendingScans()) {
+            return false;
+        }
+        PendingBorders borders = new PendingBorders(transactions.state, log);
+        return (lostAttempt != null && !lostAttempt.getLostAttemptHeld())
+                || members.stream().anyMatch(member -> borders.mayReturnCommit(member.reservation));
     }
 
     private Reservation createRefused(Member member, Refusal.Reason reason, String rule, String detail) {

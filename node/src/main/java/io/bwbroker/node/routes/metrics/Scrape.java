@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.Immutable;
 import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.DomainView.HoldStatus;
 import io.bwbroker.core.api.RecoveryReport;
+import io.bwbroker.core.api.WitnessReport;
 import io.bwbroker.node.config.ProductVersion;
 import io.bwbroker.node.documents.ReservationDocuments;
 import io.bwbroker.node.http.ApiCounters;
@@ -22,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The metrics of a node at one instant. They need no token, so they hold no capacity, price or customer data. */
 @Immutable
@@ -41,13 +43,19 @@ public final class Scrape {
     private final int openReservationCount;
     private final StateHeader recordCounts;
     private final RecoveryReport.State recoveryState;
+    private final @Nullable WitnessReport witnesses;
     private final Replica.Status status;
     private final Replica.Statistics statistics;
     private final ImmutableMap<String, Boolean> connectionStates;
 
-    /** Copies the values, on the state thread. */
+    /** Copies the values, on the state thread. Only a leader has {@code witnesses}. */
     public Scrape(
-            NodeIdentity identity, DomainView view, Replica replica, Neighbours neighbours, ApiCounters counters) {
+            NodeIdentity identity,
+            DomainView view,
+            @Nullable WitnessReport witnesses,
+            Replica replica,
+            Neighbours neighbours,
+            ApiCounters counters) {
         this.identity = identity;
         responseCounts = ImmutableLongArray.copyOf(IntStream.range(0, counters.responseCountsByStatus.length())
                 .mapToLong(counters.responseCountsByStatus::get));
@@ -60,6 +68,7 @@ public final class Scrape {
         openReservationCount = view.getOpenReservationCount();
         recordCounts = view.getCounts();
         recoveryState = view.getRecoveryState();
+        this.witnesses = witnesses;
         status = replica.getStatus();
         statistics = replica.getStatistics();
         connectionStates = ImmutableMap.copyOf(neighbours.getConnectionStates());
@@ -70,6 +79,9 @@ public final class Scrape {
         Exposition exposition = new Exposition();
         addApiMetrics(exposition);
         addBrokerMetrics(exposition);
+        if (witnesses != null) {
+            addWitnessMetrics(exposition, witnesses);
+        }
         addReplicaMetrics(exposition);
         addCertificateMetrics(exposition);
         try {
@@ -131,6 +143,29 @@ public final class Scrape {
         Exposition.Family sessions =
                 exposition.addGauges("neighbour_connected", "Whether the leader has a session with a neighbour.");
         connectionStates.forEach((neighbour, connected) -> sessions.addFlag(connected, "neighbour", neighbour));
+    }
+
+    private static void addWitnessMetrics(Exposition exposition, WitnessReport report) {
+        exposition
+                .addGauges("witness_quorum", "Whether enough witnesses are current to keep each answer.")
+                .addFlag(report.hasQuorum());
+        exposition
+                .addGauges("last_backup_timestamp_seconds", "Unix time of the last recorded backup, or 0.")
+                .addSample(report.backupTimeMs() / 1000);
+        Exposition.Family states = exposition.addGauges("witness_current", "Whether answers wait for a witness.");
+        Exposition.Family usages =
+                exposition.addGauges("witness_window_usage_ratio", "The used fraction of a witness's window.");
+        Exposition.Family starts = exposition.addGauges(
+                "witness_window_start_timestamp_seconds",
+                "Unix time of the last deposit that a witness has dropped, or 0.");
+        for (WitnessReport.Witness witness : report.witnesses()) {
+            states.addFlag(witness.state() == WitnessReport.State.CURRENT, "witness", witness.domainId());
+            usages.addSample(
+                    (double) witness.windowBytes() / Math.max(1, witness.maxWindowBytes()),
+                    "witness",
+                    witness.domainId());
+            starts.addSample(witness.windowStartMs() / 1000, "witness", witness.domainId());
+        }
     }
 
     private void addReplicaMetrics(Exposition exposition) {

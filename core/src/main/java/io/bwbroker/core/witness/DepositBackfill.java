@@ -1,4 +1,4 @@
-package io.bwbroker.core.recovery;
+package io.bwbroker.core.witness;
 
 import com.google.errorprone.annotations.Immutable;
 import io.bwbroker.core.model.store.KeyValueView;
@@ -48,7 +48,7 @@ final class DepositBackfill {
         DepositBackfillBatch readBatch(KeyValueView view) {
             DepositBackfillBatch.Builder batch =
                     DepositBackfillBatch.newBuilder().setPreviousId(afterId);
-            DepositKeeper.scanChunks(view, "", afterId, first -> {
+            DepositStore.scanChunks(view, "", afterId, first -> {
                 if (first.getId() <= maxId) {
                     batch.setRangeEndId(findRangeEndId(view, first.getId()));
                 }
@@ -56,8 +56,8 @@ final class DepositBackfill {
             });
             if (includesChunks) {
                 DepositBatch.Builder sealed = DepositBatch.newBuilder();
-                Predicate<DepositChunk> collector = DepositSender.createCollector(sealed, sealer);
-                DepositKeeper.scanChunks(
+                Predicate<DepositChunk> collector = DepositReader.createCollector(sealed, sealer);
+                DepositStore.scanChunks(
                         view,
                         "",
                         afterId,
