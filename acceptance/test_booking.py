@@ -99,9 +99,10 @@ class BookingTest(ClusterTestCase):
             self.assertEqual(result["outcome"], "changed")
             self.assertIn("source stadium-b, not stadium-c", result["detail"])
         with self.pause_domain("b"):
-            [result] = self.book_row(2, "stadium-c,studio,1,no", "--timeout", 4)
-        self.assertEqual(result["outcome"], "not_sent")
-        self.assertIn("b did not answer", result["detail"])
+            for timeout_s in (4, 30):
+                [result] = self.book_row(2, "stadium-c,studio,1,no", "--timeout", timeout_s)
+                self.assertEqual(result["outcome"], "not_sent")
+                self.assertIn("b did not answer", result["detail"])
         self.assert_unknown_at("c")
 
         self.assert_call(200, "DELETE", self.request_id)
@@ -148,23 +149,55 @@ class BookingTest(ClusterTestCase):
             self.assertIn(self.request_id, self.assert_command(0, "list"))
             self.assert_command(0, "reserve", create_request_id(), "--extends", self.request_id, "--duration", "5m")
             self.book_row(0, "stadium-b,studio,1,no")
-        with self.pause_domain("d"):
-            output = self.assert_command(2, "release", self.request_id, "--timeout", 4)
-            self.assertRegex(output, f"d did not answer.* name b/jelvane/{self.request_id}")
-            self.assertIn("scheduled", self.assert_command(0, "get", f"b/jelvane/{self.request_id}"))
 
-    def test_a_command_about_all_feeds_fails_if_a_carrier_without_sites_is_silent(self):
+    def test_an_origin_that_is_down_stops_only_its_own_feeds(self):
+        other_id, new_id = create_request_id(), create_request_id()
+        rows = [f"{self.request_id},stadium-b,studio,1,no", f"{other_id},stadium-d,studio-d,1,no"]
+        self.assert_command(0, "book", self.write_sheet(*rows), "--schedule", self.request_id)
+        sheet_file = self.write_sheet(rows[0].replace(",1,", ",2,"), rows[1], f"{new_id},stadium-c,studio,1,no")
+        with self.pause_domain("d"):
+            summary = self.assert_command(2, "book", sheet_file, "--sync", "--yes", "--schedule", self.request_id)
+            self.assertIn("2 confirmed, 1 not_sent", summary)
+            output = self.assert_command(0, "extend", "extra", self.request_id, "--duration", "5m")
+            self.assertIn(f"d did not answer, so {self.request_id} stands for b/jelvane/{self.request_id}", output)
+            self.assertRegex(self.assert_command(2, "list"), f"(?s){new_id}.*incomplete, because d did not answer")
+            self.assertIn("domain d gave no final answer", self.assert_command(2, "release", other_id, "--timeout", 5))
+            self.assertIn("Released: 2", self.assert_command(0, "release", self.request_id))
+        self.assert_command(0, "release", other_id)
+
+    def test_only_a_statement_fails_if_a_carrier_without_sites_is_silent(self):
         label = f"match:{self.request_id}"
         self.assert_call(201, "PUT", self.request_id, self.create_body() | {"labels": {"match": self.request_id}})
         with self.pause_domain("a"):
+            output = self.assert_command(2, "statement", "--timeout", 4)
+            self.assertRegex(output, "(?s)TOTAL.*incomplete, because a did not answer")
             for arguments, expected_text in (
-                (("statement",), "TOTAL"),
                 (("extend", "extra", "--label", label, "--duration", "5m"), self.request_id),
                 (("release", "--label", label), "Released: 2"),
             ):
-                output = self.assert_command(2, *arguments, "--timeout", 4)
+                output = self.assert_command(0, *arguments, "--timeout", 4)
                 self.assertIn(expected_text, output)
-                self.assertIn("incomplete, because a did not answer", output)
+                self.assertIn("a did not answer, and was skipped", output)
+
+    def test_a_group_of_two_origins_is_not_reported_as_unchanged(self):
+        interval = f"{format_time(self.start_s)},{format_time(self.start_s + 3600)}"
+        sheet_file = self.cluster.work_directory / "group.csv"
+        rows = [f"{self.request_id},stadium-b,studio,30,no", f"{create_request_id()},stadium-c,studio,1,no"]
+        sheet_file.write_text("\n".join([f"{HEADER},match", *(f"{row},{interval},final" for row in rows)]))
+        summary = self.assert_command(1, "book", sheet_file, "--group-by", "match")
+        self.assertIn("final: incomplete: its rows from c are not refused, but those from b were not applied", summary)
+
+    def test_a_site_that_only_some_directories_have(self):
+        site_id = create_request_id()
+        arguments = ("carrier", "add-site", site_id, "--mbps", 10_000, "--domain", "c")
+        self.assert_command(0, *arguments, customer=None)
+        feed = ("--source", site_id, "--destination", "studio", "--gbps", 1, "--duration", "1h")
+        manifest_file = self.cluster.directory / "cluster.json"
+        manifest_text = manifest_file.read_text()
+        self.addCleanup(manifest_file.write_text, manifest_text)
+        manifest_file.write_text(manifest_text.replace(site_id, "unused"))
+        self.assertIn("confirmed", self.assert_command(0, "reserve", create_request_id(), *feed))
+        self.book_row(0, f"{site_id},studio,1,no")
 
     def test_statement_names_a_carrier_without_sites_that_rejects_the_token(self):
         manifest_file = self.cluster.directory / "cluster.json"

@@ -3,8 +3,11 @@ package io.bwbroker.client;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -28,13 +31,22 @@ public final class FederationClient implements AutoCloseable {
     /** How long a domain without a known site may take to report sites that other domains have not imported yet. */
     private static final long UNKNOWN_SITES_TIMEOUT_MS = 500;
 
+    /** Any ID serves, since only the arrival of the answer matters. */
+    private static final String PROBE_REQUEST_ID = "probe";
+
+    /** How long after the last answer of another domain a silent one counts as down. It covers the failover from a paused leader. */
+    private static final long SILENCE_TIMEOUT_MS = 4000;
+
     private final SortedMap<String, BrokerClient> clientsByOrigin;
     private final Map<String, String> knownOriginsBySite;
     private final Map<String, String> originsBySite = new ConcurrentHashMap<>();
     /** For each domain without a known site, whether it has a site or a reservation. */
     private final SortedMap<String, CompletableFuture<Boolean>> probesByDomain = new TreeMap<>();
 
+    private final Set<String> omittedOrigins = new TreeSet<>();
+
     private @Nullable Directory directory;
+    private boolean directoryComplete;
     private @Nullable SortedSet<String> origins;
 
     /** The results of a call to every origin, by origin. Each origin is in exactly one of the maps. */
@@ -119,7 +131,31 @@ public final class FederationClient implements AutoCloseable {
     public synchronized void addOrigins(Set<String> domains) {
         listOrigins();
         probesByDomain.keySet().removeAll(domains);
+        omittedOrigins.removeAll(domains);
         origins = awaitProbes(0);
+    }
+
+    /**
+     * Removes the origins that are down from {@link #listOrigins}, so that they delay no call to all origins. None is removed unless another
+     * answers. {@link #addOrigins} adds them again.
+     */
+    public synchronized void omitSilentOrigins() {
+        Set<String> asked = listOrigins();
+        if (asked.size() > 1 && omittedOrigins.isEmpty()) {
+            Set<String> answered = collectAnswers(asked, FederationClient::isServing).entrySet().stream()
+                    .filter(Map.Entry::getValue)
+                    .map(Map.Entry::getKey)
+                    .collect(Collectors.toSet());
+            asked.stream()
+                    .filter(origin -> !answered.isEmpty() && !answered.contains(origin))
+                    .forEach(omittedOrigins::add);
+            origins = awaitProbes(0);
+        }
+    }
+
+    /** Returns the origins that {@link #omitSilentOrigins} has removed. */
+    public synchronized SortedSet<String> listOmittedOrigins() {
+        return Collections.unmodifiableSortedSet(new TreeSet<>(omittedOrigins));
     }
 
     /** Gives the domains without a known site a further {@code timeout} to join {@link #listOrigins}. Returns those that have not answered. */
@@ -168,6 +204,36 @@ public final class FederationClient implements AutoCloseable {
         return directory != null ? directory : getDirectory(Set.copyOf(knownOriginsBySite.values()));
     }
 
+    /**
+     * Adds the sites that any answering domain knows to {@link #getDirectory}, and returns that. A domain's directory lacks a new site until
+     * its operator imports the descriptor. The word of a site's own domain overrules the others.
+     */
+    public synchronized Directory completeDirectory() {
+        Directory first = getDirectory();
+        if (directoryComplete) {
+            return first;
+        }
+        Set<String> asked = new TreeSet<>(clientsByOrigin.keySet());
+        asked.removeAll(omittedOrigins);
+        SortedMap<String, Directory> answers = collectAnswers(asked, BrokerClient::getDirectory);
+        Map<String, Directory.Site> sitesById = new LinkedHashMap<>();
+        Stream.concat(Stream.of(first), answers.values().stream())
+                .flatMap(answer -> answer.sites().stream())
+                .forEach(site -> sitesById.putIfAbsent(site.id(), site));
+        answers.forEach((domain, answer) -> answer.sites().stream()
+                .filter(site -> site.domain().equals(domain))
+                .forEach(site -> sitesById.put(site.id(), site)));
+        Directory complete =
+                new Directory(first.currency(), first.domains(), first.links(), List.copyOf(sitesById.values()));
+        directory = complete;
+        directoryComplete = true;
+        sitesById.values().forEach(site -> probesByDomain.remove(site.domain()));
+        if (origins != null) {
+            origins = awaitProbes(0);
+        }
+        return complete;
+    }
+
     private synchronized Directory getDirectory(Set<String> preferredDomains) {
         if (directory == null) {
             directory = fetchDirectory(preferredDomains);
@@ -184,6 +250,7 @@ public final class FederationClient implements AutoCloseable {
         String knownOrigin = knownOriginsBySite.get(site);
         if (knownOrigin == null) {
             return findDomain(getDirectory(), site)
+                    .or(() -> findDomain(completeDirectory(), site))
                     .orElseThrow(() -> new BrokerException("site '" + site + "' is not in the directory"));
         }
         try {
@@ -195,6 +262,44 @@ public final class FederationClient implements AutoCloseable {
         } catch (BrokerException _) {
             // If the site has moved, knownOrigin answers 421 and records nothing.
             return knownOrigin;
+        }
+    }
+
+    /** Runs {@code call} for {@code domains} concurrently, and returns the results without those that fail or stay silent beside an answer. */
+    private <T> SortedMap<String, T> collectAnswers(Set<String> domains, Function<BrokerClient, T> call) {
+        Map<String, CompletableFuture<T>> pending = new HashMap<>();
+        domains.forEach(domain -> pending.put(domain, BrokerClient.runAsync(() -> call.apply(getClient(domain)))));
+        SortedMap<String, T> answers = new TreeMap<>();
+        while (!pending.isEmpty()) {
+            CompletableFuture<Boolean> progress = CompletableFuture.anyOf(
+                            pending.values().toArray(CompletableFuture<?>[]::new))
+                    .handle((_, _) -> true);
+            if (!(answers.isEmpty()
+                            ? progress
+                            : progress.completeOnTimeout(false, SILENCE_TIMEOUT_MS, TimeUnit.MILLISECONDS))
+                    .join()) {
+                break;
+            }
+            for (String domain : List.copyOf(pending.keySet())) {
+                CompletableFuture<T> future = Objects.requireNonNull(pending.get(domain));
+                if (future.isDone()) {
+                    pending.remove(domain);
+                    if (future.state() == Future.State.SUCCESS) {
+                        answers.put(domain, future.resultNow());
+                    }
+                }
+            }
+        }
+        return answers;
+    }
+
+    /** A rejected token or certificate counts as an answer, so that the next call reports it. */
+    private static boolean isServing(BrokerClient origin) {
+        try {
+            origin.get(PROBE_REQUEST_ID);
+            return true;
+        } catch (BrokerException failure) {
+            return !(failure instanceof OutcomeUnknownException);
         }
     }
 
@@ -262,6 +367,7 @@ public final class FederationClient implements AutoCloseable {
                 .completeOnTimeout(true, timeoutMs, TimeUnit.MILLISECONDS)
                 .join();
         SortedSet<String> result = new TreeSet<>(clientsByOrigin.keySet());
+        result.removeAll(omittedOrigins);
         result.removeIf(domain -> probesByDomain.containsKey(domain) && !hasProbeResult(domain, true));
         return Collections.unmodifiableSortedSet(result);
     }

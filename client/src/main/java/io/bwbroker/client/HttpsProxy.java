@@ -82,7 +82,7 @@ record HttpsProxy(InetSocketAddress address, @Nullable String authorization) {
         } else if (address == null) {
             return ("." + host).endsWith("." + pattern.replaceFirst("^\\*?\\.", ""));
         }
-        String[] parts = pattern.split("/(?=\\d{1,3}$)");
+        String[] parts = pattern.split("/(?=\\d{1,3}$)", -1);
         InetAddress network = parseAddress(parts[0]);
         if (network == null || network.getClass() != address.getClass()) {
             return false;

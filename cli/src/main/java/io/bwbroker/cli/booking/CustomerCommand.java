@@ -56,7 +56,11 @@ abstract class CustomerCommand implements Callable<Integer> {
     }
 
     final ReferenceResolver createResolver(FederationClient federation) {
-        return new ReferenceResolver(federation, connection.getCustomer());
+        return new ReferenceResolver(federation, connection.getCustomer(), this::printWarning);
+    }
+
+    final void printWarning(String text) {
+        command.commandLine().getErr().println(Formats.escapeControlCharacters("warning: " + text));
     }
 
     /** Returns the zone in which times are printed. */

@@ -20,7 +20,7 @@ public final class DirectoryCommand extends CustomerCommand {
 
     @Override
     int run(FederationClient federation, PrintWriter output) {
-        Directory directory = federation.getDirectory();
+        Directory directory = federation.completeDirectory();
         if (json) {
             output.println(Json.write(directory));
             return 0;

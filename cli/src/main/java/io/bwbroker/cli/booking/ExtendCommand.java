@@ -14,7 +14,6 @@ import io.bwbroker.client.FeedRevision;
 import io.bwbroker.client.Refusal;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationRequest;
-import io.bwbroker.client.RetryRules;
 import io.bwbroker.core.model.names.Identifiers;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -109,7 +108,7 @@ public final class ExtendCommand extends CustomerCommand {
         }
         if (ids.isEmpty()) {
             output.flush();
-            SilentDomains.requireAnswers(federation, RetryRules.RESPONSE_TIMEOUT);
+            SilentDomains.requireOrigins(federation, this::printWarning);
         }
         return refusals.isEmpty() ? 0 : 1;
     }
@@ -132,6 +131,7 @@ public final class ExtendCommand extends CustomerCommand {
                 .filter(feed -> !feed.isReleased() && feed.end().isAfter(earliestEnd))
                 .toList();
         if (feeds.isEmpty()) {
+            SilentDomains.requireOrigins(federation, this::printWarning);
             throw new CommandException("every feed with that label is released, or ended over 15 minutes ago");
         }
         return feeds;

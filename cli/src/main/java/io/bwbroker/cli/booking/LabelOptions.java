@@ -45,8 +45,9 @@ public final class LabelOptions {
         return origin.listFeeds(addFirstLabel(filter)).filter(feed -> matchesLabels(feed.mergeLabels()));
     }
 
-    /** Returns the matching feeds at every origin. Throws if there is none, or if a pending request may still add one. */
+    /** Returns the matching feeds at every origin that answers. Throws if there is none, or if a pending request may still add one. */
     List<Feed> requireFeeds(FederationClient federation) {
+        federation.omitSilentOrigins();
         List<Feed> feeds = federation
                 .callAllOrigins(origin -> {
                     listReservations(origin, new ReservationFilter("pending", null, null, null, null, null))

@@ -48,6 +48,9 @@ public final class ListCommand extends CustomerCommand {
     int run(FederationClient federation, PrintWriter output) {
         PeriodOptions.Period period = periodOptions.parsePeriod();
         var filter = new ReservationFilter(outcome, state, source, destination, period.start(), period.end());
+        if (source == null) {
+            federation.omitSilentOrigins();
+        }
         if (feeds) {
             printFeeds(federation, listAtOrigins(federation, origin -> labelOptions.listFeeds(origin, filter)), output);
         } else {
@@ -55,6 +58,10 @@ public final class ListCommand extends CustomerCommand {
                     federation,
                     listAtOrigins(federation, origin -> labelOptions.listReservations(origin, filter)),
                     output);
+        }
+        if (!federation.listOmittedOrigins().isEmpty()) {
+            output.flush();
+            SilentDomains.requireOrigins(federation, this::printWarning);
         }
         return 0;
     }

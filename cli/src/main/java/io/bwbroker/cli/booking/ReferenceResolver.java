@@ -12,11 +12,13 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Resolves the ID in a command's argument. That of a schedule's row stands for its present feed, wherever a sync has booked it. */
-record ReferenceResolver(FederationClient federation, String customer) {
+record ReferenceResolver(FederationClient federation, String customer, Consumer<String> warningListener) {
     /** Names a request at its origin. */
     record Reference(String origin, String requestId) {}
 
@@ -66,8 +68,31 @@ record ReferenceResolver(FederationClient federation, String customer) {
         return List.of(new Reference(origins.getFirst(), id));
     }
 
-    /** Returns the origins that have recorded {@code id}. Throws unless all origins answer. */
+    /**
+     * Returns the origins that have recorded {@code id}. An origin that is down is skipped if another has a booked reservation with that ID,
+     * since the ID would otherwise be ambiguous or name the same one. Without that, it may have the present feed of a row, and must answer.
+     */
     private List<String> findOrigins(String id) {
+        federation.omitSilentOrigins();
+        List<String> origins = fetchOrigins(id);
+        Set<String> omitted = federation.listOmittedOrigins();
+        if (omitted.isEmpty()) {
+            return origins;
+        }
+        if (origins.stream()
+                .map(federation::getClient)
+                .anyMatch(origin -> isBooked(origin, id)
+                        || RowFeeds.fetchFeeds(origin, id).stream().anyMatch(feed -> !feed.isReleased()))) {
+            warningListener.accept("%s did not answer, so %s stands for %s"
+                    .formatted(String.join(", ", omitted), id, formatReservationIds(origins, id)));
+            return origins;
+        }
+        federation.addOrigins(omitted);
+        return fetchOrigins(id);
+    }
+
+    /** Throws unless all of {@link FederationClient#listOrigins} answer. */
+    private List<String> fetchOrigins(String id) {
         OriginResults<Boolean> results = federation.tryAllOrigins(client -> Lookups.isUsed(client, id));
         List<String> origins =
                 List.copyOf(Maps.filterValues(results.values(), used -> used).keySet());

@@ -13,7 +13,6 @@ import io.bwbroker.client.Feed;
 import io.bwbroker.client.Json;
 import io.bwbroker.client.Refund;
 import io.bwbroker.client.Reservation;
-import io.bwbroker.client.RetryRules;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
@@ -78,7 +77,7 @@ public final class ReleaseCommand extends CustomerCommand {
         }
         if (id == null) {
             output.flush();
-            SilentDomains.requireAnswers(federation, RetryRules.RESPONSE_TIMEOUT);
+            SilentDomains.requireOrigins(federation, this::printWarning);
         }
         return 0;
     }

@@ -1,6 +1,7 @@
 package io.bwbroker.cli.booking;
 
 import com.google.common.collect.Range;
+import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.FederationClient;
@@ -59,7 +60,7 @@ public final class RowFeeds {
         String rowId = RowLabel.hasRowId(feed.mergeLabels(), feed.feedId())
                 ? feed.feedId()
                 : RETRY_SUFFIX.matcher(feed.feedId()).replaceFirst("");
-        return federation.callAllOrigins(origin -> fetchFeeds(origin, rowId)).values().stream()
+        List<Feed> predecessors = federation.callAllOrigins(origin -> fetchFeeds(origin, rowId)).values().stream()
                 .flatMap(List::stream)
                 .filter(earlier -> generations.contains(
                                 RowLabel.getLineage(earlier.mergeLabels()).generation())
@@ -68,6 +69,12 @@ public final class RowFeeds {
                                         earlier.mergeLabels().get(Labels.SCHEDULE),
                                         feed.mergeLabels().get(Labels.SCHEDULE))))
                 .toList();
+        if (predecessors.size() < lineage.generation() - lineage.firstGeneration()
+                && !federation.listOmittedOrigins().isEmpty()) {
+            throw new CommandException("%s did not answer, and may have an earlier feed of the row %s"
+                    .formatted(String.join(", ", federation.listOmittedOrigins()), rowId));
+        }
+        return predecessors;
     }
 
     /** Returns whether a sync has released {@code feed} before it had the label of its schedule, which a release cannot add. */

@@ -18,7 +18,6 @@ final class BandwidthParser {
     private static final Pattern UNIT = Pattern.compile(" *" + UNIT_REGEX + "$", Pattern.CASE_INSENSITIVE);
     private static final Pattern COLUMN_UNIT = Pattern.compile(UNIT_REGEX, Pattern.CASE_INSENSITIVE);
     private static final Pattern BYTE_UNIT = Pattern.compile("[GM]B(ps|/s)");
-    private static final Pattern MAYBE_GROUPED = Pattern.compile("\\+?[1-9]\\d{0,2}[.,]\\d{3}");
     private static final Pattern SPACE_GROUPED = Pattern.compile("[1-9]\\d{0,2} \\d{3}");
 
     private final String columnName;
@@ -29,9 +28,7 @@ final class BandwidthParser {
     BandwidthParser(String columnName, @Nullable Character decimalSeparator, Stream<String> cells, char delimiter) {
         this.columnName = columnName;
         Set<Character> observed = cells.map(BandwidthParser::removeUnit)
-                .filter(number -> number.matches("\\d*[.,]\\d+")
-                        && !MAYBE_GROUPED.matcher(number).matches())
-                .map(BandwidthParser::getSeparator)
+                .flatMap(number -> Quantities.findDecimalSeparator(number).stream())
                 .collect(Collectors.toSet());
         if (decimalSeparator != null) {
             decimalSeparators = Set.of(decimalSeparator);
@@ -47,7 +44,7 @@ final class BandwidthParser {
     long parseMbps(String cell) throws InvalidValueException {
         String number = removeUnit(cell);
         char separator = getSeparator(number);
-        boolean maybeGrouped = MAYBE_GROUPED.matcher(number).matches();
+        boolean maybeGrouped = Quantities.MAYBE_GROUPED.matcher(number).matches();
         if (isInGbps(cell)) {
             if (maybeGrouped && !decimalSeparators.contains(separator)) {
                 throw new InvalidValueException(

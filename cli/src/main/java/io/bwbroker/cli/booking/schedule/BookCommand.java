@@ -1,5 +1,6 @@
 package io.bwbroker.cli.booking.schedule;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.bwbroker.cli.booking.Lookups;
@@ -10,6 +11,7 @@ import io.bwbroker.cli.support.Futures;
 import io.bwbroker.cli.support.text.Formats;
 import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.cli.support.text.TimeOptions;
+import io.bwbroker.client.Directory;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationRequest;
@@ -17,7 +19,6 @@ import io.bwbroker.client.RetryRules;
 import io.bwbroker.core.model.names.Identifiers;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -140,13 +141,14 @@ public final class BookCommand implements Callable<Integer> {
             RowErrors errors = new RowErrors();
             ParsedRows parsed = parseRows(table, federation, errors);
             List<ScheduleRow> rows = parsed.rows();
-            Set<String> rowIds = rows.stream().map(ScheduleRow::requestId).collect(Collectors.toSet());
+            Set<String> rowIds = rows.stream().map(ScheduleRow::requestId).collect(ImmutableSet.toImmutableSet());
             BookedFeeds booked;
             PendingRequests pending;
             try {
                 Futures.awaitResult(origins);
-                rows = ScheduleValidator.resolveSites(rows, federation.getDirectory());
+                rows = ScheduleValidator.resolveSites(rows, federation);
                 ScheduleValidator.validate(rows, federation, Instant.now(), errors);
+                omitSilentOrigins(rows, federation);
                 pending = sync ? PendingRequests.awaitOutcomes(federation) : PendingRequests.NONE;
                 booked = BookedFeeds.fetch(rowIds, federation);
                 ScheduleValidator.validatePastRows(rows, booked, federation, Instant.now(), errors);
@@ -161,6 +163,23 @@ public final class BookCommand implements Callable<Integer> {
                                 booked.streamAll().filter(Lookups::isUnfinished).toList());
             }
             return bookRows(rows, rowIds, federation, booked, pending);
+        }
+    }
+
+    /** If the origins of all {@code rows} are down, nothing can be booked, so they get the whole timeout. */
+    private void omitSilentOrigins(List<ScheduleRow> rows, FederationClient federation) {
+        federation.omitSilentOrigins();
+        Set<String> sources = rows.stream().map(ScheduleRow::source).collect(Collectors.toSet());
+        Set<String> sourceOrigins = federation.getDirectory().sites().stream()
+                .filter(site -> sources.contains(site.id()))
+                .map(Directory.Site::domain)
+                .collect(Collectors.toSet());
+        if (federation.listOmittedOrigins().containsAll(sourceOrigins)) {
+            federation.addOrigins(sourceOrigins);
+        }
+        if (!federation.listOmittedOrigins().isEmpty()) {
+            printNote("warning: %s did not answer, so the feeds that start there are skipped"
+                    .formatted(String.join(", ", federation.listOmittedOrigins())));
         }
     }
 
@@ -297,13 +316,24 @@ public final class BookCommand implements Callable<Integer> {
                     .thenComparing(BookingResult::backup));
             BookingReport report =
                     new BookingReport(results, federation.getDirectory().currency());
-            report.printSummary(output, sync, getGroupLabel());
+            report.printSummary(output, sync, getGroupLabel(), row -> federation.findOrigin(row.source()));
             printAlternatives(results, federation, reviewed.plan());
             boolean complete = !sync || dryRun || sender.printCost(output);
             complete &= !pending.printWarning(reviewed.schedule().name(), output);
-            try (Writer resultsOutput = Files.newBufferedWriter(target)) {
-                report.writeResults(resultsOutput);
+            if (sync && !federation.listOmittedOrigins().isEmpty()) {
+                complete = false;
+                output.println("Deleted rows may still be booked at %s. Run the same command again."
+                        .formatted(String.join(", ", federation.listOmittedOrigins())));
             }
+            // This reads the earlier results, which it then replaces.
+            StringBuilder resultsText = new StringBuilder();
+            report.writeResults(resultsText, reviewed.schedule().earlierResults()::getReservationId);
+            if (!dryRun && Files.isRegularFile(target)) {
+                reviewed.schedule()
+                        .earlierResults()
+                        .storeDeletedInnerIds(sync && complete && report.getExitCode() == 0);
+            }
+            Files.writeString(target, resultsText);
             output.println((dryRun ? "Nothing was booked. Quotes: " : "Results: ") + target);
             return complete ? report.getExitCode() : CommandException.EXIT_CODE;
         } catch (IOException failure) {
@@ -336,6 +366,9 @@ public final class BookCommand implements Callable<Integer> {
                 booked.results().requireAll();
             }
             Schedule schedule = fetchSchedule(rowIds, federation, booked);
+            if (sync && schedule.provisional()) {
+                throw BookedFeeds.createSilenceError(booked.listSilentOrigins());
+            }
             BookingPlan plan = new ScheduleComparison(federation, booked, schedule, options).createPlan(rows);
             if (consent.isApproved(plan, schedule)) {
                 return new ReviewedPlan(schedule, plan, List.of());

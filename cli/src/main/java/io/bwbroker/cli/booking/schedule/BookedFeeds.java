@@ -30,8 +30,12 @@ import java.util.stream.Stream;
  * source has changed can have a feed at any of them.
  *
  * @param unfinishedFeeds all unfinished feeds, for each origin whose listing was read to its end
+ * @param omittedOrigins the origins that are down, and were not asked
  */
-record BookedFeeds(OriginResults<Map<String, List<Feed>>> results, Map<BrokerClient, List<Feed>> unfinishedFeeds) {
+record BookedFeeds(
+        OriginResults<Map<String, List<Feed>>> results,
+        Map<BrokerClient, List<Feed>> unfinishedFeeds,
+        Set<String> omittedOrigins) {
     /** About as many lookups of a row cost as much as one page of the listing. */
     private static final int LOOKUPS_PER_PAGE = 25;
 
@@ -39,16 +43,27 @@ record BookedFeeds(OriginResults<Map<String, List<Feed>>> results, Map<BrokerCli
 
     static BookedFeeds fetch(Set<String> rowIds, FederationClient federation) {
         Map<BrokerClient, List<Feed>> others = new ConcurrentHashMap<>();
-        return new BookedFeeds(federation.tryAllOrigins(origin -> fetchFeeds(origin, rowIds, others)), others);
+        return new BookedFeeds(
+                federation.tryAllOrigins(origin -> fetchFeeds(origin, rowIds, others)),
+                others,
+                federation.listOmittedOrigins());
     }
 
     /** Throws unless every origin has answered. */
     static void requireAnswers(OriginResults<?> results) {
         if (!results.failures().isEmpty()) {
-            throw new CommandException(
-                    "nothing was booked, because %s did not answer and may hold rows of this schedule; run the command again"
-                            .formatted(String.join(", ", results.failures().keySet())));
+            throw createSilenceError(results.failures().keySet());
         }
+    }
+
+    static CommandException createSilenceError(Set<String> origins) {
+        return new CommandException(
+                "nothing was booked, because %s did not answer and may hold rows of this schedule; run the command again"
+                        .formatted(String.join(", ", origins)));
+    }
+
+    Set<String> listSilentOrigins() {
+        return Sets.union(results.failures().keySet(), omittedOrigins);
     }
 
     static String createKey(Feed feed) {
@@ -90,7 +105,7 @@ record BookedFeeds(OriginResults<Map<String, List<Feed>>> results, Map<BrokerCli
 
     /** Returns whether every origin has answered that it has no feed for {@code rowId}. */
     boolean isAbsent(String rowId) {
-        return results.failures().isEmpty() && streamFeeds(rowId).findAny().isEmpty();
+        return listSilentOrigins().isEmpty() && streamFeeds(rowId).findAny().isEmpty();
     }
 
     /** Reads the listing only while that is cheaper than a lookup for each row, so a long history does not add to the cost. */

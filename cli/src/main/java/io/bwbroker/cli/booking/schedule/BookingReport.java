@@ -21,7 +21,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The results file and the summary of one run. */
@@ -38,7 +40,8 @@ record BookingReport(List<BookingResult> results, String currency) {
                 .orElse(0);
     }
 
-    void writeResults(Appendable output) throws IOException {
+    /** A row that was not sent keeps the reservation that {@code getEarlierReservationId} returns for it, which may be the only trace of its origin. */
+    void writeResults(Appendable output, UnaryOperator<String> getEarlierReservationId) throws IOException {
         CsvOutput.writeRow(output, (Object[])
                 ("row request_id outcome state source destination gbps start end price currency total_micros carriers"
                                 + " path reason refused_by link detail reservation_id")
@@ -67,12 +70,17 @@ record BookingReport(List<BookingResult> results, String currency) {
                     refusal == null ? null : refusal.domain(),
                     refusal == null ? null : refusal.link(),
                     refusal == null ? result.detail() : refusal.detail(),
-                    reservation == null ? null : reservation.reservationId());
+                    reservation != null
+                            ? reservation.reservationId()
+                            : result.outcome() == Outcome.NOT_SENT
+                                    ? getEarlierReservationId.apply(result.requestId())
+                                    : null);
         }
     }
 
     /** {@code groupLabel} names the label whose rows were sent together, if any. */
-    void printSummary(PrintWriter output, boolean sync, @Nullable String groupLabel) {
+    void printSummary(
+            PrintWriter output, boolean sync, @Nullable String groupLabel, Function<ScheduleRow, String> findOrigin) {
         Map<Outcome, Long> counts =
                 results.stream().collect(groupingBy(BookingResult::outcome, TreeMap::new, counting()));
         long backupCount = results.stream().filter(BookingResult::backup).count();
@@ -93,7 +101,7 @@ record BookingReport(List<BookingResult> results, String currency) {
         }
         printRefusals(output);
         if (groupLabel != null) {
-            printRefusedGroups(output, groupLabel);
+            printRefusedGroups(output, groupLabel, findOrigin);
         }
         printErrors(output);
         if (counts.containsKey(Outcome.REFUSED)) {
@@ -133,19 +141,40 @@ record BookingReport(List<BookingResult> results, String currency) {
         table.print(output, "  ");
     }
 
-    private void printRefusedGroups(PrintWriter output, String groupLabel) {
+    private void printRefusedGroups(PrintWriter output, String groupLabel, Function<ScheduleRow, String> findOrigin) {
         results.stream()
                 .filter(result -> result.outcome() == Outcome.REFUSED
                         && result.refusal() != null
                         && !isCausedBySibling(result.refusal())
                         && result.row().labels().containsKey(groupLabel))
                 .limit(MAX_PRINTED_ERROR_COUNT)
-                .forEach(result -> output.println(Formats.escapeControlCharacters(
-                        "  %s: nothing was added or changed, because %s in row %d was refused"
+                .forEach(result ->
+                        output.println(Formats.escapeControlCharacters("  %s: %s, because %s in row %d was refused"
                                 .formatted(
                                         result.row().labels().get(groupLabel),
+                                        describeRefusedGroup(result.row(), groupLabel, findOrigin),
                                         result.requestId(),
                                         result.row().number()))));
+    }
+
+    /** Each origin decides its part of a group by itself. */
+    private String describeRefusedGroup(
+            ScheduleRow refused, String groupLabel, Function<ScheduleRow, String> findOrigin) {
+        String origin = findOrigin.apply(refused);
+        String otherOrigins = results.stream()
+                .filter(result -> (result.isSuccessful() || result.outcome() == Outcome.UNKNOWN)
+                        && Objects.equals(
+                                result.row().labels().get(groupLabel),
+                                refused.labels().get(groupLabel)))
+                .map(result -> findOrigin.apply(result.row()))
+                .filter(other -> !other.equals(origin))
+                .distinct()
+                .sorted()
+                .collect(joining(", "));
+        return otherOrigins.isEmpty()
+                ? "nothing was added or changed"
+                : "incomplete: its rows from %s are not refused, but those from %s were not applied"
+                        .formatted(otherOrigins, origin);
     }
 
     /** Returns whether a member has {@code refusal} only because another member of its group was refused. */

@@ -69,9 +69,12 @@ final class RowComparison {
     Decision compareRow(ScheduleRow row) {
         String origin = federation.findOrigin(row.source());
         List<Feed> feeds = listFeeds(row, origin);
-        if (feeds.stream().allMatch(Feed::isReleased)
-                && !booked.results().failures().isEmpty()) {
-            String origins = String.join(", ", booked.results().failures().keySet());
+        if (booked.omittedOrigins().contains(origin)
+                || (feeds.stream().allMatch(Feed::isReleased)
+                        && (!booked.results().failures().isEmpty()
+                                || schedule.provisional()
+                                || schedule.earlierResults().mayBeAtOmittedOrigin(row.requestId())))) {
+            String origins = String.join(", ", booked.listSilentOrigins());
             return rejectRow(row, Outcome.NOT_SENT, origins + " did not answer, and may have booked this request_id");
         }
         if (feeds.isEmpty()) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -75,7 +76,13 @@ final class ScheduleFinder {
             String trailer,
             EarlierResults earlierResults,
             DeletedRows deletedRows) {
-        String name = explicitName != null ? explicitName : findName(sync);
+        String newName = prefix + computeShortHash(String.join(" ", new TreeSet<>(rowIds)));
+        Optional<String> knownName = Optional.ofNullable(explicitName).or(() -> findName(sync));
+        String name = knownName.orElse(newName);
+        boolean provisional = knownName.isEmpty()
+                && !booked.listSilentOrigins().isEmpty()
+                && (booked.streamAll().findAny().isPresent()
+                        || rowIds.stream().anyMatch(earlierResults::mayBeAtOmittedOrigin));
         List<Feed> deletedFeeds = new ArrayList<>();
         List<Feed> keptFeeds = new ArrayList<>();
         if (sync) {
@@ -88,31 +95,30 @@ final class ScheduleFinder {
                     .filter(feed -> !feed.mergeLabels().containsKey(Labels.SCHEDULE))
                     .forEach(deletedFeeds::add);
         }
-        return new Schedule(name, fileHash, trailer, deletedFeeds, keptFeeds, earlierResults, deletedRows);
+        return new Schedule(name, provisional, fileHash, trailer, deletedFeeds, keptFeeds, earlierResults, deletedRows);
     }
 
     /**
      * Returns the schedule that shares a row with the file, and either came from a file of the same name, or has no unfinished feed
-     * that the file has never had, so that nothing can be released by mistake. If there is none, returns a new name.
+     * that the file has never had, so that nothing can be released by mistake.
      */
-    private String findName(boolean sync) {
+    private Optional<String> findName(boolean sync) {
         List<String> names =
                 listNames(rowIds.stream().flatMap(booked::streamPresentFeeds).map(Feed::mergeLabels));
         List<String> sameStemNames = (sync && names.isEmpty() ? fetchNamesOfRefusedRows() : names)
                 .stream().filter(this::hasOwnPrefix).toList();
         if (sameStemNames.size() == 1) {
-            return sameStemNames.getFirst();
+            return Optional.of(sameStemNames.getFirst());
         }
         List<String> candidates =
                 Stream.concat(sameStemNames.stream(), names.stream()).distinct().toList();
         // Files in other directories, and other worksheets, have the same name, so it cannot decide among several
         // schedules.
         return candidates.stream()
-                .filter(name -> booked.results().failures().isEmpty()
+                .filter(name -> booked.listSilentOrigins().isEmpty()
                         && booked.fetchDeletedFeeds(name, federation).stream()
                                 .allMatch(feed -> candidates.size() == 1 && wasInFile(feed, name)))
-                .findFirst()
-                .orElseGet(() -> prefix + computeShortHash(String.join(" ", new TreeSet<>(rowIds))));
+                .findFirst();
     }
 
     /** Returns whether the file has had the row of {@code feed}, which is of the schedule {@code name}. */

@@ -13,8 +13,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ final class ScheduleParser {
     private final CellReader cells;
     private final IntervalParser intervalParser;
     private final BandwidthParser bandwidthParser;
+    private final @Nullable Character priceSeparator;
     private final Map<String, Long> rowNumbersByRequestId = new HashMap<>();
     private final List<Row> noteRows = new ArrayList<>();
 
@@ -55,6 +58,12 @@ final class ScheduleParser {
                 decimalSeparator,
                 cells.streamCells(Column.BANDWIDTH),
                 table.delimiter());
+        Set<Character> priceSeparators = cells.streamCells(Column.MAX_PRICE)
+                .flatMap(cell -> Quantities.findDecimalSeparator(cell.replaceAll("[^\\d.,]", "")).stream())
+                .collect(Collectors.toSet());
+        this.priceSeparator = decimalSeparator == null && priceSeparators.size() == 1
+                ? priceSeparators.iterator().next()
+                : decimalSeparator;
     }
 
     /** Returns the rows whose cells are all readable. */
@@ -259,7 +268,7 @@ final class ScheduleParser {
         if (!Quantities.removeCurrency(unit, currency.get()).isEmpty()) {
             throw new InvalidValueException("has the unit %s, but prices are in %s", unit, currency.get());
         }
-        return Quantities.parsePriceAsMicros(cell, currency.get());
+        return Quantities.parsePriceAsMicros(cell, currency.get(), priceSeparator);
     }
 
     private static String parseRequestId(String cell) throws InvalidValueException {

@@ -9,6 +9,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -20,7 +21,18 @@ final class ScheduleValidator {
     private ScheduleValidator() {}
 
     /** Returns {@code rows} with the ID of each site that they spell differently, such as "St Marys" for st-marys. */
-    static List<ScheduleRow> resolveSites(List<ScheduleRow> rows, Directory directory) {
+    static List<ScheduleRow> resolveSites(List<ScheduleRow> rows, FederationClient federation) {
+        Set<String> knownIds = federation.getDirectory().sites().stream()
+                .map(Directory.Site::id)
+                .collect(Collectors.toSet());
+        List<ScheduleRow> resolved = resolveSites(rows, federation.getDirectory());
+        return resolved.stream()
+                        .allMatch(row -> knownIds.contains(row.source()) && knownIds.contains(row.destination()))
+                ? resolved
+                : resolveSites(rows, federation.completeDirectory());
+    }
+
+    private static List<ScheduleRow> resolveSites(List<ScheduleRow> rows, Directory directory) {
         Map<String, List<String>> idsByName = directory.sites().stream()
                 .map(Directory.Site::id)
                 .collect(Collectors.groupingBy(ScheduleValidator::normalizeSite));

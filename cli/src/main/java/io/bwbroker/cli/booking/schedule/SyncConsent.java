@@ -35,7 +35,7 @@ final class SyncConsent {
             names = "--max-releases",
             paramLabel = "COUNT",
             description =
-                    "Let --sync release this many feeds or backups. Default: a fifth of the schedule, and at least 2.")
+                    "Let --sync release this many feeds or backups. Default: a fifth of the schedule, and at least 2, but none of the file's last rows.")
     private @Nullable Long maxReleaseCount;
 
     private String abortMessage = "nothing was changed";
@@ -115,6 +115,12 @@ final class SyncConsent {
             risksByOption.put(
                     "--max-releases " + releaseCount,
                     "The plan releases feeds, and the file lacks the total or footnote that ended it; check that it is complete");
+        } else if (maxReleaseCount == null && !schedule.listFeedsAfterLastRow().isEmpty()) {
+            risksByOption.put(
+                    "--max-releases " + releaseCount,
+                    "The plan releases feeds that may have been the file's last rows, such as %s; check that it is complete"
+                            .formatted(
+                                    schedule.listFeedsAfterLastRow().getFirst().feedId()));
         }
         return risksByOption;
     }

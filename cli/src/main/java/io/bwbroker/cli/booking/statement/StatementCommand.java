@@ -48,6 +48,7 @@ public final class StatementCommand implements Callable<Integer> {
                 periodOptions.parsePeriod(), byServiceDate, grouping, periodOptions.getZone(), itemized));
         try (FederationClient federation = connection.openFederation()) {
             federation.awaitSilentDomains(RetryRules.RESPONSE_TIMEOUT);
+            federation.omitSilentOrigins();
             statement.addFromOrigins(
                     federation, List.of(), labelOptions.parseLabels().isEmpty() ? null : labelOptions::matchesLabels);
             statement.write(

@@ -5,8 +5,10 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads bandwidths, amounts of money and durations. */
 public final class Quantities {
@@ -18,6 +20,8 @@ public final class Quantities {
             "(?:PT)?(?:" + NUMBER + "(?:h|hrs?|hours?) *)?(?:" + NUMBER + "(?:m|mins?|minutes?) *)?(?:" + NUMBER
                     + "(?:s|secs?|seconds?))?",
             Pattern.CASE_INSENSITIVE);
+
+    public static final Pattern MAYBE_GROUPED = Pattern.compile("\\+?[1-9]\\d{0,2}[.,]\\d{3}");
 
     private static final Pattern MINUTES_WITHOUT_UNIT = Pattern.compile("^\\d+ ?h ?[0-5]\\d$");
 
@@ -39,18 +43,38 @@ public final class Quantities {
         return parseScaled(text, 6);
     }
 
-    /** Reads a price as spreadsheets show it, such as {@code $1,250.00} or {@code 99,50 EUR}, in {@code currency} only. */
-    public static long parsePriceAsMicros(String text, String currency) throws InvalidValueException {
+    /**
+     * Reads a price as spreadsheets show it, such as {@code $1,250.00} or {@code 99,50 EUR}, in {@code currency} only. A number such as
+     * {@code 2,000} needs {@code decimalSeparator}.
+     */
+    public static long parsePriceAsMicros(String text, String currency, @Nullable Character decimalSeparator)
+            throws InvalidValueException {
         String number = removeCurrency(text, currency);
         if (!number.matches("[\\d.,]+")) {
             throw new InvalidValueException("is not an amount in %s, such as 250.00", currency);
         }
-        if (number.matches("[1-9]\\d{0,2}[.,]\\d{3}")) {
+        Character separator = MAYBE_GROUPED.matcher(number).matches()
+                ? decimalSeparator
+                : findDecimalSeparator(number).orElse('.');
+        if (separator == null) {
             throw new InvalidValueException(
-                    "is ambiguous: it can have decimals or thousands; write two decimals, or none");
+                    "is ambiguous: it can have decimals or thousands; pass --decimal-separator, or write two decimals");
         }
-        boolean grouped = number.matches("\\d{1,3}((,\\d{3})+\\.|(\\.\\d{3})+,)\\d+");
-        return parseAmountAsMicros((grouped ? number.replaceAll("[.,](?=.*[.,])", "") : number).replace(',', '.'));
+        String grouping = separator == '.' ? "," : ".";
+        boolean grouped = number.matches("\\d{1,3}([%s]\\d{3})+([%s]\\d+)?".formatted(grouping, separator));
+        return parseAmountAsMicros((grouped ? number.replace(grouping, "") : number).replace(',', '.'));
+    }
+
+    /** Returns the decimal separator that {@code number} proves: {@code 99,50} and {@code 1.250.000} a comma, and {@code 2,000} none. */
+    public static Optional<Character> findDecimalSeparator(String number) {
+        int index = Math.max(number.lastIndexOf('.'), number.lastIndexOf(','));
+        if (index < 0
+                || !number.matches("[\\d.,]*\\d")
+                || MAYBE_GROUPED.matcher(number).matches()) {
+            return Optional.empty();
+        }
+        char last = number.charAt(index);
+        return Optional.of(number.indexOf(last) == index ? last : last == '.' ? ',' : '.');
     }
 
     /** Returns {@code text} without spaces, and without the code and the symbol of {@code currency}. */

@@ -41,8 +41,8 @@ class UnknownOutcomeTest {
                         null,
                         Map.of()))
                 .toList();
-        var booked =
-                new BookedFeeds(new OriginResults<>(new TreeMap<>(Map.of("a", Map.of())), new TreeMap<>()), Map.of());
+        var booked = new BookedFeeds(
+                new OriginResults<>(new TreeMap<>(Map.of("a", Map.of())), new TreeMap<>()), Map.of(), Set.of());
         var endpoint = new DomainEndpoint("a", List.of(URI.create("https://127.0.0.1:1")), Path.of("ca.pem"));
         var federation = new FederationClient(Map.of("a", new BrokerClient(endpoint, "token")), Map.of("stadium", "a"));
         // A closed client opens no connection, and ends each call as a timeout does.
@@ -51,6 +51,7 @@ class UnknownOutcomeTest {
         var options = new ScheduleComparison.Options(null, sync, false, ZoneOffset.UTC, Instant.now());
         var schedule = new Schedule(
                 "schedule",
+                false,
                 "",
                 "",
                 List.of(),
@@ -62,8 +63,8 @@ class UnknownOutcomeTest {
 
         var report = new BookingReport(results, "EUR");
         StringWriter output = new StringWriter();
-        report.printSummary(new PrintWriter(output), sync, null);
-        report.writeResults(output);
+        report.printSummary(new PrintWriter(output), sync, null, _ -> "a");
+        report.writeResults(output, _ -> "");
         assertThat(report.getExitCode()).isEqualTo(2);
         assertThat(output.toString())
                 .contains(

@@ -731,8 +731,32 @@ class SyncIT extends SyncFixture {
 
         runSync(0, "", createRow("cut-1"), createRow("cut-2"), total);
         runSync(0, "", createRow("cut-1"), createRow("cut-2"));
-        runSync(0, "", createRow("cut-1"));
+        assertThat(runSync(2, "", createRow("cut-1"))).contains("last rows, such as cut-2", "--max-releases 1");
+        assertThat(listFeeds("cut-\\d")).hasSize(2);
+        runSync(0, "--max-releases 1", createRow("cut-1"));
         assertThat(listFeeds("cut-\\d")).hasSize(1);
+    }
+
+    @Test
+    void releasesAnInnerRowButNoRowThatACutExplains() throws Exception {
+        String total = "Total,,,12,,,,";
+        runSync(
+                0,
+                "",
+                createRow("inner-1"),
+                createRow("inner-2"),
+                total,
+                createRow("inner-3"),
+                createRow("inner-4"),
+                total);
+
+        runSync(2, "", createRow("inner-1"), createRow("inner-2"), total);
+        runSync(0, "", createRow("inner-1"), createRow("inner-2"), createRow("inner-3"), createRow("inner-4"));
+        runSync(2, "", createRow("inner-4"), createRow("inner-3"), createRow("inner-2"));
+        assertThat(listFeeds("inner-\\d")).hasSize(4);
+
+        runSync(0, "", createRow("inner-1"), createRow("inner-3"), createRow("inner-4"));
+        assertThat(listFeeds("inner-\\d")).hasSize(3);
     }
 
     @Test
