@@ -187,18 +187,6 @@ class BookingTest(ClusterTestCase):
         summary = self.assert_command(1, "book", sheet_file, "--group-by", "match")
         self.assertIn("final: incomplete: its rows from c are not refused, but those from b were not applied", summary)
 
-    def test_a_site_that_only_some_directories_have(self):
-        site_id = create_request_id()
-        arguments = ("carrier", "add-site", site_id, "--mbps", 10_000, "--domain", "c")
-        self.assert_command(0, *arguments, customer=None)
-        feed = ("--source", site_id, "--destination", "studio", "--gbps", 1, "--duration", "1h")
-        manifest_file = self.cluster.directory / "cluster.json"
-        manifest_text = manifest_file.read_text()
-        self.addCleanup(manifest_file.write_text, manifest_text)
-        manifest_file.write_text(manifest_text.replace(site_id, "unused"))
-        self.assertIn("confirmed", self.assert_command(0, "reserve", create_request_id(), *feed))
-        self.book_row(0, f"{site_id},studio,1,no")
-
     def test_statement_names_a_carrier_without_sites_that_rejects_the_token(self):
         manifest_file = self.cluster.directory / "cluster.json"
         manifest_text = manifest_file.read_text()
@@ -239,6 +227,38 @@ class BookingTest(ClusterTestCase):
         write_workbook(workbook_file, rows)
         self.assert_command(0, "book", workbook_file)
         self.assert_call(201, "PUT", self.request_id, self.create_body())
+
+
+class NewSiteTest(ClusterTestCase):
+    topology = Topology(
+        [create_domain(domain_id, 1, 1, 1000) for domain_id in "ab"],
+        [create_link("ab", "a", "b", "a", 100_000)],
+        [create_site("stadium", "a"), create_site("studio", "b")],
+    )
+    default_sites = ("stadium", "studio")
+
+    def tearDown(self):
+        """The check of the promises knows only the sites of `topology`."""
+        self.run_successfully("audit")
+
+    def run_successfully(self, *arguments):
+        result = self.cluster.run_command(*arguments)
+        self.assertEqual(result.returncode, 0, result.stdout)
+        return result.stdout
+
+    def test_the_commands_find_a_site_that_only_its_own_directory_has(self):
+        manifest_file = self.cluster.directory / "cluster.json"
+        manifest_text = manifest_file.read_text()
+        self.run_successfully("carrier", "add-site", "arena", "--mbps", 10_000, "--domain", "b")
+        manifest_file.write_text(manifest_text)
+        sheet_file = self.cluster.work_directory / "sheet.csv"
+        start = format_time(self.start_s)
+        sheet_file.write_text(f"id,source,destination,gbps,start,duration\nrow,arena,studio,1,{start},1h")
+
+        feed = ("--source", "arena", "--destination", "studio", "--gbps", 1, "--duration", "1h")
+        for arguments in (("reserve", "single", *feed), ("book", sheet_file)):
+            self.assertIn("confirmed", self.run_successfully(*arguments, "--customer", "jelvane"))
+        self.assertIn("arena", self.run_successfully("directory"))
 
 
 class WrittenOffRequestTest(ClusterTestCase):

@@ -13,8 +13,8 @@ of such a rule is an error for the cells that it covers.
 **Fix of the cut.** `book.row` stores the kind of line that ended the file: a total, a subtotal, a grand total or another note. If a file no longer ends in that kind, releasing
 a feed needs `--max-releases`. The text of a note is not compared, because a footnote such as "Updated 3 May" changes with every version, and each change would revise every feed.
 
-**What no fix can cover.** Take a cut file that ends in the same kind of line as the whole one did. That is a feed, or a note if the cut follows a subheading. An editor
-gets the same bytes by deleting the last rows, and in the second case the footnote or its old text too. The feeds and the options are equal as well. A sync must
-release the edited file's deleted rows, so it releases those of the cut one. Only the limits of two feeds and a fifth then apply.
+**The rest.** A cut file that ends in the same kind of line as the whole one has the same bytes as one whose last rows were deleted. So releasing a last row needs `--max-releases`, unless the
+file still ends in its total and no section ended there. The previous results file gives the order of the rows. A row's number in its label would go stale with each insertion, and the hash of its successor
+does not fit the label's 256 bytes. A run that leaves deleted inner rows booked lists them in `RESULTS.unreleased`, since the new results lack them. Without any record, or after a reordering, every deleted row counts as a last one.
 
-**Test.** `WorkbookTest.stopsAtAConditionalStrikethrough` and `SyncIT.releasesNothingFromAFileThatHasLostItsTotal`. `known-bugs/clients/cut_file_releases_last_row.py` shows the rest.
+**Test.** `WorkbookTest.stopsAtAConditionalStrikethrough`, `SyncIT.releasesNothingFromAFileThatHasLostItsTotal` and `releasesAnInnerRowButNoRowThatACutExplains`.

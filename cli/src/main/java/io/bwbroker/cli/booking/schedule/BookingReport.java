@@ -40,7 +40,7 @@ record BookingReport(List<BookingResult> results, String currency) {
                 .orElse(0);
     }
 
-    /** A row that was not sent keeps the reservation that {@code getEarlierReservationId} returns for it, which may be the only trace of its origin. */
+    /** A row that this run has left open keeps the reservation that {@code getEarlierReservationId} returns for it, which may be the only trace of its origin. */
     void writeResults(Appendable output, UnaryOperator<String> getEarlierReservationId) throws IOException {
         CsvOutput.writeRow(output, (Object[])
                 ("row request_id outcome state source destination gbps start end price currency total_micros carriers"
@@ -72,7 +72,7 @@ record BookingReport(List<BookingResult> results, String currency) {
                     refusal == null ? result.detail() : refusal.detail(),
                     reservation != null
                             ? reservation.reservationId()
-                            : result.outcome() == Outcome.NOT_SENT
+                            : result.outcome() == Outcome.SKIPPED || result.outcome().exitCode == 2
                                     ? getEarlierReservationId.apply(result.requestId())
                                     : null);
         }

@@ -34,22 +34,23 @@ class DocumentationIT {
 
     @Test
     void runsTheBookingExamples() throws Exception {
-        assertThat(runScript(extractBlocks("booking.md", "sh")))
+        assertThat(runScript(extractBlocks("customer/booking.md", "sh")))
                 .containsSubsequence(
                         "final-b: confirmed", "confirmed, released", "12 available", "12 confirmed", "TOTAL,");
     }
 
     @Test
     void runsTheClientExamples(@TempDir Path directory) throws Exception {
-        Path sourceFile = Files.writeString(directory.resolve("Example.java"), extractBlocks("client.md", "java"));
+        Path sourceFile =
+                Files.writeString(directory.resolve("Example.java"), extractBlocks("customer/client.md", "java"));
 
-        assertThat(runScript(extractBlocks("client.md", "sh").replace("Example.java", sourceFile.toString())))
+        assertThat(runScript(extractBlocks("customer/client.md", "sh").replace("Example.java", sourceFile.toString())))
                 .containsSubsequence("d03 charges", "credit: ", "\"outcome\":\"confirmed\"");
     }
 
     @Test
     void runsTheApiExamples() throws Exception {
-        assertThat(runScript(extractBlocks("api.md", "sh")))
+        assertThat(runScript(extractBlocks("reference/api.md", "sh")))
                 .containsSubsequence("\"outcome\":\"confirmed\"", "\"amount_micros\"", "\"state\":\"released\"");
     }
 

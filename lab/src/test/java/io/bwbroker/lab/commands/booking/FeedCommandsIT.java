@@ -421,11 +421,12 @@ class FeedCommandsIT {
         String main = createRow("main", start, "no,,,derby");
         sync(0, " --group-by match", main, createRow("iso", start, "no,,,derby"));
 
-        assertThat(sync(1, " --group-by match", main.replace(",1,", ",21,")))
+        assertThat(sync(1, " --max-releases 1 --group-by match", main.replace(",1,", ",21,")))
                 .contains("derby: nothing was", "Released: 0");
         assertThat(getFeed("iso").state()).isEqualTo("scheduled");
 
-        assertThat(sync(0, " --group-by match", main.replace(",1,", ",2,"))).contains("Released: 1");
+        assertThat(sync(0, " --max-releases 1 --group-by match", main.replace(",1,", ",2,")))
+                .contains("Released: 1");
         assertThat(getFeed("iso").isReleased()).isTrue();
     }
 
@@ -440,7 +441,7 @@ class FeedCommandsIT {
 
         assertThat(run(0, command)).contains("0 to release", "pass --schedule " + name);
         assertThat(getFeed("day-3").state()).isEqualTo("scheduled");
-        run(0, command + " --schedule " + name);
+        run(0, command + " --max-releases 1 --schedule " + name);
         assertThat(getFeed("day-3").isReleased()).isTrue();
     }
 

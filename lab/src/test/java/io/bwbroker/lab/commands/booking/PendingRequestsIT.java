@@ -49,7 +49,14 @@ class PendingRequestsIT extends SyncFixture {
                     .pollValue(() -> federation.getClient("west").get("deleted"), Optional::isPresent);
             exitCode = CompletableFuture.supplyAsync(
                     () -> LabMain.createCommandLine()
-                            .execute("book", file.toString(), "--sync", "--yes", "--dir", directory.toString()),
+                            .execute(
+                                    "book",
+                                    file.toString(),
+                                    "--sync",
+                                    "--yes",
+                                    "--max-releases=1",
+                                    "--dir",
+                                    directory.toString()),
                     Thread::startVirtualThread);
             Thread.sleep(Duration.ofSeconds(1));
         } finally {

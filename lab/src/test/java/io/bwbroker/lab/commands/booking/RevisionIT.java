@@ -214,7 +214,8 @@ class RevisionIT {
                 3,old-1,confirmed,s/jelvane/old-1
                 4,unrelated,changed,s/jelvane/unrelated
                 """);
-        assertThat(run(0, "book " + file + " --sync --yes")).contains("0 to add, 0 to change, 1 to release");
+        assertThat(run(0, "book " + file + " --sync --yes --max-releases 1"))
+                .contains("0 to add, 0 to change, 1 to release");
 
         assertThat(run(0, "get old-1")).contains("confirmed, released");
         assertThat(run(0, "get unrelated")).contains("confirmed, scheduled");

@@ -67,7 +67,7 @@ class SyncIT extends SyncFixture {
         runCommand(0, "book " + writeFile(stem + "-saturday", createRow("excerpt-1")) + " --sync --yes");
         assertThat(listFeeds("excerpt-2")).hasSize(1);
 
-        runCommand(0, "book " + writeFile(stem, createRow("excerpt-1")) + " --sync --yes");
+        runCommand(0, "book " + writeFile(stem, createRow("excerpt-1")) + " --sync --yes --max-releases 1");
         assertThat(listFeeds("excerpt-2")).isEmpty();
     }
 
@@ -247,7 +247,7 @@ class SyncIT extends SyncFixture {
         assertThat(getFeed("labelled").labels()).containsOnlyKeys("po");
         assertThat(getFeed("unlabelled").labels()).isEmpty();
 
-        runSync(0, "", createRow("labelled").replace("m1", "m2"));
+        runSync(0, " --max-releases 1", createRow("labelled").replace("m1", "m2"));
 
         assertThat(getFeed("labelled").mbps()).isEqualTo(8000);
         assertThat(getFeed("labelled").labels()).containsEntry("po", "4711").containsEntry("match", "m2");
@@ -289,7 +289,7 @@ class SyncIT extends SyncFixture {
     void releasesADeletedRowOfAGroupAtAnotherOrigin() throws Exception {
         runSync(0, " --group-by match", createRow("near"), createRow("far").replace("west-1", "east-1"));
 
-        runSync(0, " --group-by match", createRow("near"));
+        runSync(0, " --max-releases 1 --group-by match", createRow("near"));
 
         assertThat(listFeeds("far")).isEmpty();
     }
@@ -298,7 +298,7 @@ class SyncIT extends SyncFixture {
     void keepsTheIdOfARowThatWasBookedAgain() throws Exception {
         String[] rows = {createRow("anchor"), addBackup(createRow("again"))};
         runSync(0, "", rows);
-        runSync(0, "", rows[0]);
+        runSync(0, " --max-releases 1", rows[0]);
         runSync(0, "", rows);
 
         runCommand(0, "release again:backup");
@@ -418,7 +418,7 @@ class SyncIT extends SyncFixture {
         runCommand(0, "book " + excerpt);
         runSync(0, "", createRow("first-1"), createRow("first-2"), createRow("first-3"));
 
-        runSync(0, "", createRow("first-1"), createRow("first-2"));
+        runSync(0, " --max-releases 1", createRow("first-1"), createRow("first-2"));
         assertThat(runCommand(0, "book " + excerpt + " --sync --yes")).contains("first-2 was added by another file");
 
         assertThat(listFeeds("first-.")).extracting(Feed::feedId).containsExactlyInAnyOrder("first-1", "first-2");
@@ -733,7 +733,7 @@ class SyncIT extends SyncFixture {
         runSync(0, "", createRow("cut-1"), createRow("cut-2"));
         assertThat(runSync(2, "", createRow("cut-1"))).contains("last rows, such as cut-2", "--max-releases 1");
         assertThat(listFeeds("cut-\\d")).hasSize(2);
-        runSync(0, "--max-releases 1", createRow("cut-1"));
+        runSync(0, " --max-releases 1", createRow("cut-1"));
         assertThat(listFeeds("cut-\\d")).hasSize(1);
     }
 
@@ -972,13 +972,13 @@ class SyncIT extends SyncFixture {
 
     @Test
     void buysNoReleasedPrimaryAfterTheTerminationOfItsBackup() throws Exception {
-        runSync(0, "", addBackup(createRow("lone")));
-        runCommand(0, "release lone --reservation");
-        terminateReservation(getWest().get("lone:backup").orElseThrow());
+        runSync(0, "", addBackup(createRow("solo")));
+        runCommand(0, "release solo --reservation");
+        terminateReservation(getWest().get("solo:backup").orElseThrow());
 
-        runSync(1, "", addBackup(createRow("lone")));
+        runSync(1, "", addBackup(createRow("solo")));
 
-        assertThat(listFeeds("lone")).isEmpty();
+        assertThat(listFeeds("solo")).isEmpty();
     }
 
     @Test
@@ -1042,7 +1042,7 @@ class SyncIT extends SyncFixture {
         runSync(0, "", createRow("staying"), createRow("leaving"));
         String command = "book " + writeFile("cup", createRow("final"), createRow("leaving")) + " --sync --yes";
         assertThat(runCommand(0, command)).contains("belong to another schedule");
-        runSync(0, "", createRow("staying"));
+        runSync(0, " --max-releases 1", createRow("staying"));
 
         runCommand(0, command);
 
@@ -1270,7 +1270,10 @@ class SyncIT extends SyncFixture {
         runCommand(0, "book " + file + " --sheet Saturday --sync --yes");
         assertThat(listFeeds("tab-2")).hasSize(1);
 
-        runCommand(0, "book " + writeWorkbook(Map.of("Season", List.of("tab-1"))) + " --sheet Season --sync --yes");
+        runCommand(
+                0,
+                "book " + writeWorkbook(Map.of("Season", List.of("tab-1")))
+                        + " --sheet Season --sync --yes --max-releases 1");
         assertThat(listFeeds("tab-2")).isEmpty();
     }
 
