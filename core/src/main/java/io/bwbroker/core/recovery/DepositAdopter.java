@@ -1,8 +1,10 @@
 package io.bwbroker.core.recovery;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.codec.RecordCodec;
+import io.bwbroker.core.model.feed.DepositedRows;
 import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.store.StoreKeys;
@@ -117,7 +119,8 @@ record DepositAdopter(
             reservationKeys.add(StoreKeys.createReservationKey(
                     local.attempt().getCustomer(), local.attempt().getRequestId()));
         }
-        for (Reservation reservation : deposit.getReservationsList()) {
+        for (Reservation reservation :
+                Lists.transform(deposit.getReservationsList(), DepositedRows::unpackReservation)) {
             ByteString key = Reservations.createKey(reservation);
             if (updateRow(id, key, row -> row.setReservation(reservation)) && Deposits.hasOutcome(reservation)) {
                 rebuilder.adoptReservation(reservation);

@@ -1,6 +1,8 @@
 package io.bwbroker.core.state;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.feed.DepositedRows;
 import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Projections;
@@ -81,7 +83,9 @@ final class DepositCollector {
     @Nullable
     Deposit buildDeposit() {
         feedsByKey.values().forEach(content::addFeeds);
-        Deposit deposit = content.addAllReservations(reservationsByKey.values()).build();
+        Deposit deposit = content.addAllReservations(
+                        Iterables.transform(reservationsByKey.values(), DepositedRows::packReservation))
+                .build();
         if (deposit.getSerializedSize() == 0) {
             return null;
         }

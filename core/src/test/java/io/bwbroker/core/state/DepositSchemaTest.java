@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.bwbroker.core.model.feed.DepositedRows;
+import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Deposit;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRecord;
@@ -18,7 +19,10 @@ import org.junit.jupiter.api.Test;
 /** Sets every field of the schemas, so that a new field is covered without a change here. */
 class DepositSchemaTest {
     private final Feed feed = (Feed) fillFields(Feed.newBuilder(), 0);
-    private final Reservation reservation = (Reservation) fillFields(Reservation.newBuilder(), 0);
+    private final Reservation reservation = ((Reservation) fillFields(Reservation.newBuilder(), 0))
+            .toBuilder()
+                    .setAttempt(fillFields(Attempt.newBuilder(), 0).toByteString())
+                    .build();
 
     @Test
     void depositHasTheLastValueOfEachRowWhole() {
@@ -37,7 +41,9 @@ class DepositSchemaTest {
 
         Deposit deposit = collector.buildDeposit();
 
-        assertThat(deposit.getReservationsList()).containsExactly(reservation);
+        assertThat(deposit.getReservationsList())
+                .map(DepositedRows::unpackReservation)
+                .containsExactly(reservation);
         assertThat(deposit.getGroupsList()).containsExactly(group);
         assertThat(deposit.getFeedsList()).extracting(FeedRecord::getFeed).containsExactly(feed);
     }

@@ -1,6 +1,10 @@
 package io.bwbroker.core.model.feed;
 
+import com.google.common.collect.Lists;
+import io.bwbroker.core.model.codec.RecordCodec;
+import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Feed;
+import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Reservation;
 
 /**
@@ -59,6 +63,42 @@ public final class DepositedRows {
             copyFinalLists(rebuilt, row);
         }
         return (rebuilt.hasGroupRelease() ? row.setGroupRelease(rebuilt.getGroupRelease()) : row).build();
+    }
+
+    /** Omits from the attempt of {@code row} what the other fields repeat. DEFLATE cannot, because the tags between them differ. */
+    public static Reservation packReservation(Reservation row) {
+        Attempt attempt = RecordCodec.parseMessage(Attempt.parser(), row.getAttempt());
+        Reservation packed = row.toBuilder()
+                .setAttempt(Attempt.newBuilder()
+                        .setTerm(attempt.getTerm())
+                        .setSequence(attempt.getSequence())
+                        .build()
+                        .toByteString())
+                .build();
+        return unpackReservation(packed).equals(row) ? packed : row;
+    }
+
+    /** Reverses {@link #packReservation}. Every whole attempt has a domain. */
+    public static Reservation unpackReservation(Reservation row) {
+        Attempt attempt = RecordCodec.parseMessage(Attempt.parser(), row.getAttempt());
+        if (row.getAttempt().isEmpty() || attempt.getDomainsCount() > 0) {
+            return row;
+        }
+        return row.toBuilder()
+                .setAttempt(attempt.toBuilder()
+                        .addAllDomains(Lists.transform(row.getHopsList(), Hop::getDomain))
+                        .addAllLinks(row.getPathList())
+                        .setCustomer(row.getCustomer())
+                        .setRequestId(row.getRequestId())
+                        .setSource(row.getSource())
+                        .setDestination(row.getDestination())
+                        .setMbps(row.getMbps())
+                        .setStartS(row.getStartS())
+                        .setEndS(row.getEndS())
+                        .setArrivalMs(row.getArrivalMs())
+                        .build()
+                        .toByteString())
+                .build();
     }
 
     /** These lists depend on what the feed had at the time, and a recovery returns its reservations in another order. */
