@@ -15,6 +15,6 @@ Continuing just above the recorded term would not be safe, because the domain ha
 **No fix is possible** if the machine has no progress file, and the clock gives a term that the domain has used: with a copy of the directory from before the last restore, or with a clock that shows the seconds just after that restore.
 The command then has the same backup, directory and clock as a restore after which that term is unused, and no neighbour can be asked while the nodes are stopped. It cannot act differently in the two cases.
 
-**Tests.** `RestorePositionTest.slowClockRepeatsNoKnownTermOrOffset`, and `test_restore_rejects_clock_before_last_restore` in `acceptance/test_restore.py`. `known-bugs/core/slow_clock_repeats_term.py` shows the remainder.
+**Tests.** `RestorePositionTest.slowClockRepeatsNoKnownTermOrOffset`, and `test_restore_rejects_clock_before_last_restore` in `acceptance/test_restore.py`. A script with a preloaded clock showed the remainder on nodes.
 
 A model reviewer saw the first fail with the term taken from the clock alone, and the second without the comparison with `restore-term`: the restore exited with 0.

@@ -12,8 +12,6 @@
 
 Since [recovery-46](recovery-46-restore-changes-credit-of-write-off.md) the deposit also has the credit itself.
 
-**Open.** A write-off that is repeated before a neighbour has returned the deposit still terminates the reservation, and a ledger entry never changes. That takes `carrier resume --force` while every other neighbour is down or still scanning.
-Refusing a write-off while another neighbour is pending would leave no way out beside two dead ones. Refusing it only during a running scan would not cover a neighbour that is down, and would let a stalled one block every write-off. Neither was implemented.
-`DepositTest.expectedFailureWriteOffBeforeTheDepositReturnsChangesTheCredit` shows it.
+**Second fix.** A write-off that was repeated after a forced resume, before the deposit had returned, still terminated the reservation. A forced resume now needs a quorum of the [witnesses](../../decisions/witnesses.md): `DepositTest.repeatedWriteOffKeepsTheCreditOfItsDeposit`.
 
 **Test.** `DepositTest.releaseThatHasCrossedAWrittenOffCarrierKeepsItsCreditAfterARestore`.

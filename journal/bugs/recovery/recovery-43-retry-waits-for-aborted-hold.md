@@ -20,4 +20,5 @@ A failover forgets the report, so the next negotiation counts as a first retry. 
 
 **Tests.** `DepositTest.retryIsConfirmedOnceItsLostHoldIsAborted`. `retryThatHasMetItsLostHoldIsNotRefused` guards the 503, and passed before the fix too.
 
-**Still open.** The 503 of the limits delays a request that does not cross the dead neighbour (promise D21). It is a known issue in the README, with the test `DepositTest.expectedFailureRetryOfAnAbortedHoldWaitsForAnUnrelatedNeighbour`.
+**Second fix.** The 503 of the limits also delayed a request that cannot cross the dead neighbour, while a first retry that could cross it got a final 409 and later 201. `PendingBorders` now decides both by the routes of the request:
+`DepositTest.retryOfAnAbortedHoldWaitsForNoUnrelatedNeighbour` and `retryIsNotRefusedWhileItsCommitMayReturn`.

@@ -14,4 +14,4 @@
 
 **Test.** `DepositTest.releaseByAWriteOffKeepsItsPresumedCredits`.
 
-**Still open.** A changed credit breaks promise V1. In the simulation it changed only if the origin was down when the carrier returned, and was resumed with `--force` before the deposit arrived. A carrier that had been credited by the origin's own `RELEASE` returned the original figures. It is a known issue in the README, with the test `DepositTest.expectedFailureRecordOfAReturnedCarrierChangesThePresumedCredits`.
+**Second fix.** The record could arrive first only after a forced resume without the deposit. That now needs a quorum of the [witnesses](../../decisions/witnesses.md): `DepositTest.recordOfAReturnedCarrierKeepsThePresumedCredits`.

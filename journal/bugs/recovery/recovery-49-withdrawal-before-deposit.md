@@ -9,7 +9,7 @@
 
 **Fix.** `GET` and `DELETE` of an outage wait for the end of the scans, as a termination does. `PUT` does not.
 
-**Cost and limit.** Beside a dead neighbour, a restored domain cannot withdraw an outage before `resume --force`. After that, a deposit that only the dead neighbour has can still return an outage,
-which is open: `DepositTest.expectedFailureOutageReturnsAfterItsWithdrawalGotNotFound`.
+**Cost and limit.** Beside a dead neighbour, a restored domain cannot withdraw an outage before `resume --force`. That needs a quorum of the [witnesses](../../decisions/witnesses.md), or gives their deposits up for good,
+so the outage cannot return afterwards: `DepositTest.abandonedOutageStaysWithdrawn`.
 
 **Test.** `DepositTest.withdrawalWaitsForTheDepositOfItsOutage` failed in both cases before the fix.

@@ -9,8 +9,6 @@ The command printed a note and exited with 0, and the revoked token got 200.
 
 **Fix.** It fails if it started in `awaiting_neighbour` and the last report has `configuration_lost`. A repetition resumes.
 
-**Not changed.** A command that starts in `recovering` still resumes with the note. The report does not tell a restore, whose procedure has the operator repeat the changes first, from a rollback.
+**Second fix.** A command that started in `recovering` still resumed, because the report did not tell a rollback from a restore, whose procedure has the operator repeat the changes first. It now has `follows_restore`.
 
 **Test.** `ResumeCommandTest` covers the decision. The steps above, on real processes, failed before the fix and pass with it.
-
-**Still open.** After a rollback, the unchanged case ends the suspension that keeps a revoked token out (promises V8 and X2). Its test covers only the command's decision. It is a known issue in the README, with the test `ResumeCommandTest.expectedFailureAcceptsALostConfigurationThatTheWaitForARecoveryReveals`.

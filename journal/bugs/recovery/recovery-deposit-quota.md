@@ -17,3 +17,5 @@ A model reviewer saw that test fail with `rejectIfFull` disabled.
 
 **Promises.** Beside full neighbours a restore breaks B2 and B5 as in recovery-7, although they are connected. Chunks are never deleted, so honest use reaches the quota too. `adc90eb` lost the same records
 at every restore (W6, W22). The README's row of recovery-7 now names the quota, and `DepositQuotaTest.expectedFailureRestoreLosesLocalReservationsBeyondTheQuota` shows the loss.
+
+**Later.** A witness now drops its oldest deposits instead; see [Witnesses](../../decisions/witnesses.md) and `WitnessWindowTest`.
