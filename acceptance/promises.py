@@ -434,7 +434,7 @@ def compute_credit_micros(record: Record, reservation: Json, domain_id: str) -> 
 def find_relayed_credit_micros(record: Record, reservation: Json, domain_id: str) -> int | None:
     """Returns the credit of an undisrupted release, if the domain has listed that amount.
 
-    The known issue dead-19: a carrier has relayed the release and died, so the origin does not learn that credit.
+    A carrier has relayed the release and died, so the origin presumes another credit until that carrier returns.
     """
     credit_micros = compute_credit_micros(record, reservation | {"disruptions": []}, domain_id)
     entries = ((line["reservation_id"], line["amount_micros"]) for line in record.listings[domain_id]["credits"])

@@ -1,5 +1,6 @@
 """Time that has ended, time that is bought twice, backdated releases, and the limit on live reservations."""
 
+import csv
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -7,8 +8,8 @@ from pathlib import Path
 from signal import SIGKILL, SIGTERM
 
 from acceptance.case import ClusterTestCase, create_request_id
-from acceptance.cluster import Cluster, pause_nodes, signal_nodes
-from acceptance.operator_calls import call_operator
+from acceptance.cluster import Cluster, pause_nodes, signal_nodes, start_processes
+from acceptance.operator_calls import write_off_neighbour
 from acceptance.second_customer import run_second_customer
 from acceptance.times import HOUR_S, format_time, parse_time, wait_until
 from acceptance.topologies import PAIR, create_topology
@@ -100,8 +101,10 @@ class RestartedOriginTest(unittest.TestCase):
         self.assertEqual((rules.count(None), rules.count("max_live_reservations_per_customer")), (1000, 100))
 
 
-class WriteOffDuringReleaseTest(unittest.TestCase):
-    def test_release_that_has_crossed_the_dead_carrier_refunds_no_setup_fee(self):
+class AdjustmentTest(unittest.TestCase):
+    """Carrier b of the path a, b, c, d dies after it has relayed a release, and returns after both write-offs."""
+
+    def test_ledgers_take_the_presumed_credits_when_the_dead_carrier_returns(self):
         links = [create_link(link_id, link_id[0], link_id[1], link_id[0], 20_000) for link_id in ("ab", "bc", "cd")]
         cluster = Cluster(create_topology([create_domain(name, 1, 1001, 333_337) for name in "abcd"], links))
         self.addCleanup(cluster.close)
@@ -109,26 +112,29 @@ class WriteOffDuringReleaseTest(unittest.TestCase):
         origin, beyond = cluster.domains["a"], cluster.domains["c"]
         body = RestartedOriginTest.BODY | {"destination": "site-d", "start": format_time(time.time() + HOUR_S)}
         total_micros = origin.call_until_final("PUT", "feed", body).body["total_micros"]
-
         with pause_nodes(cluster.list_nodes("d")):
             origin.call_once("DELETE", "feed", timeout_s=1)
             wait_until("c has freed its allocation", lambda: not beyond.read_listing("allocations"))
-            # Its signals follow c's report of the release on each session.
-            self.assertEqual(origin.call_until_final("PUT", "barrier", body | {"destination": "site-c"}).status, 201)
             signal_nodes(cluster.list_nodes("b"), SIGKILL)
-        order = {"neighbour": "b", "reason": "insolvent"}
+        wait_until("c has credited by its tiers", lambda: beyond.read_listing("credits"))
         for domain in (origin, beyond):
-            wait_until("b is written off", lambda: call_operator(domain, "POST", "write-offs", order).status == 200)
+            write_off_neighbour(domain, "b")
+        released = origin.call_until_final("DELETE", "feed").body
+        self.assertEqual((released["credit_micros"], released["presumed_domains"]), (total_micros, ["b", "c", "d"]))
+        self.assertNotIn("VIOLATED", cluster.run_command("audit").stdout)
 
-        credits_micros = origin.call_until_final("DELETE", "feed").body["credit_micros_by_domain"]
-        self.assertEqual(sum(credits_micros.values()), total_micros - 4 * 1001)
-        for domain_id in "cd":
-            rows = wait_until(
-                "it has credited",
-                lambda: [
-                    row["amount_micros"]
-                    for row in cluster.domains[domain_id].read_listing("credits")
-                    if row["reservation_id"].endswith("/feed")
-                ],
-            )
-            self.assertEqual(rows, [credits_micros[domain_id]])
+        start_processes(cluster.list_nodes("b"))
+
+        for domain_id in "dc":
+            domain = cluster.domains[domain_id]
+            (adjustment,) = wait_until("it has adjusted its credit", lambda: domain.read_listing("adjustments"))
+            (credit,) = domain.read_listing("credits")
+            self.assertEqual(adjustment["amount_micros"], 1001)
+            self.assertEqual(credit["amount_micros"] + 1001, released["credit_micros_by_domain"][domain_id])
+        self.assertEqual(origin.call_until_final("DELETE", "feed").body, released)
+        for command in ("audit", "reconcile"):
+            result = cluster.run_command(command)
+            self.assertEqual(result.returncode, 0, result.stdout)
+        self.assertIn("presumed credit", result.stdout)
+        statement = csv.DictReader(cluster.run_command("carrier", "statement", "--domain", "c").stdout.splitlines())
+        self.assertEqual({row["party"]: row["balance_micros"] for row in statement}, {"b": "0", "d": "0", "TOTAL": "0"})

@@ -281,20 +281,6 @@ class Federation:
             shutil.rmtree(node["data_dir"])
             shutil.copytree(self.work_directory / f"{node['id']}-{name}", node["data_dir"])
 
-    def stall_commit(self, executor, group_id, group, voter_id, gate_id):
-        """Sends the group at origin a, and returns the future of its answer once it is decided and voter_id is paused.
-
-        One member of the group must cross voter_id, and another gate_id. The pause of gate_id delays the decision.
-        """
-        self.signal_nodes(self.list_nodes(gate_id), signal.SIGSTOP)
-        outcome = executor.submit(self.call_until_final, "a", "PUT", f"groups/{group_id}", group, timeout_s=150)
-        wait_until(f"domain={voter_id} has a hold", lambda: self.read_listing(voter_id, "holds"), timeout_s=3)
-        time.sleep(0.5)
-        self.signal_nodes(self.list_nodes(voter_id), signal.SIGSTOP)
-        self.signal_nodes(self.list_nodes(gate_id), signal.SIGCONT)
-        wait_until(f"domain={gate_id} has committed", lambda: self.read_listing(gate_id, "allocations"), timeout_s=5)
-        return outcome
-
     def create_live_snapshot(self, domain_id, name):
         """As create_snapshot, for a running domain, which is paused meanwhile."""
         self.signal_nodes(self.list_nodes(domain_id), signal.SIGSTOP)

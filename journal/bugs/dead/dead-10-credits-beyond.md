@@ -24,3 +24,5 @@ It does not cover a run in which another route works. Using one needs signals th
 
 **Test.** `WriteOffTest.customerGetsTheCreditsOfTheCarriersBeyond`, `writeOffAfterARestoreKeepsTheDeliveredTime` and
 `writeOffCreditsAReservationThatEndedDuringTheAbsence`.
+
+**Ended by** [presumed credits and adjustments](../../decisions/presumed-credits.md), which drop the assumption of one immutable credit. The proof stands for as long as the carrier is away. `AdjustmentTest` replaces the expected failure.

@@ -1,4 +1,4 @@
-# dead-18: a group with 410 stayed charged (partly fixed)
+# dead-18: a group with 410 stayed charged
 
 **Found by** a model tester of recorded histories.
 
@@ -29,3 +29,5 @@ Logging only the withheld ones is unsound: a restore, or a leader of an earlier 
 
 **Test.** `CreditTest.groupOfAWrittenOffOriginIsConfirmedUnlessItReplaces`, `originCreditsWhatCarriersKeepOfAWrittenOffGroup`, `WriteOffTest.commitThatWasNeverAcknowledgedIsCreditedInFull` and
 `commitThatWasAcknowledgedInALaterSessionKeepsTheDeliveredTime`. `known-bugs/core/written_off_origin_group_stays_charged.py` shows the open case.
+
+**Ended by** [presumed credits and adjustments](../../decisions/presumed-credits.md), which drop the assumption of one immutable credit. The proof stands for as long as the carrier is away. `AdjustmentTest` replaces the expected failure.

@@ -1,4 +1,4 @@
-# dead-19: a write-off during a release credits more than the carriers beyond (partly fixed)
+# dead-19: a write-off during a release credits more than the carriers beyond
 
 **Found by** a model tester of the core. It is a regression of the fix of [dead-10](dead-10-credits-beyond.md).
 
@@ -24,3 +24,5 @@ It does not cover the longer doubt about a replaced reservation. Its credits dep
 Nor does it cover a carrier beyond that has taken its own time before the write-off, because the release reached it over 60 s late.
 
 **Test.** `WriteOffTest.releaseThatHasCrossedTheDeadCarrierIsCreditedByTheTiers`, `releaseThatHasCrossedTheDeadCarrierKeepsItsTime` and `WriteOffDuringReleaseTest` in `acceptance/`. `known-bugs/core/write_off_during_release_differs.py` now pauses c instead of d, and so shows the open case.
+
+**Ended by** [presumed credits and adjustments](../../decisions/presumed-credits.md), which drop the assumption of one immutable credit. The proof stands for as long as the carrier is away. `AdjustmentTest` replaces the expected failure.

@@ -508,6 +508,26 @@ paths:
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/adjustments:
+    get:
+      operationId: listAdjustments
+      tags: [operator]
+      summary: List the adjustments of credits
+      description: >-
+        Add them to the credits. Their amounts can be negative. If a credit gets another billing time, one entry reverses it
+        and the next has its new amounts.
+      parameters:
+        - {$ref: "#/components/parameters/AfterSeq"}
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200":
+          description: One object a line, or an array.
+          content:
+            application/vnd.bwbroker.array+json: {schema: {type: array, items: {$ref: "#/components/schemas/Credit"}}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Credit"}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/domain/reconciliations:
     post:
       operationId: reconcile
@@ -1462,6 +1482,10 @@ components:
           type: object
           additionalProperties: {type: integer, format: int64}
           description: "Each domain's credit, once releasing."
+        presumed_domains:
+          type: array
+          items: {type: string}
+          description: "The domains whose credit was set without their answer, as beyond a written-off carrier. The amounts are final."
         released_at_by_domain:
           type: object
           additionalProperties: {$ref: "#/components/schemas/Time"}

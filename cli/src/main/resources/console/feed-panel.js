@@ -17,7 +17,7 @@ import { formatDisruption, formatGbps, formatInterval, formatMoney, formatRefusa
  * @param {App} app
  * @param {Reservation} reservation
  */
-function createHopList(app, { hops, path, refusal, credit_micros_by_domain: credits }) {
+function createHopList(app, { hops, path, refusal, credit_micros_by_domain: credits, presumed_domains: presumedIds }) {
   const { currency } = app.context.directory;
   const items = hops.map((hop, index) => {
     const refused = hop.decision === "refuse";
@@ -34,7 +34,8 @@ function createHopList(app, { hops, path, refusal, credit_micros_by_domain: cred
       { class: "muted" },
       ...(link && !refused ? ["over ", createButton(link, () => app.showLink(link))] : []),
     );
-    const credit = credits ? `credit ${formatMoney(credits[hop.domain], currency)}` : "";
+    const creditName = presumedIds?.includes(hop.domain) ? "presumed credit" : "credit";
+    const credit = credits ? `${creditName} ${formatMoney(credits[hop.domain], currency)}` : "";
     return createHtml(
       "li",
       { class: hop.decision },

@@ -96,6 +96,7 @@ interface Route {
   hops: Hop[];
   total_micros?: Micros;
   credit_micros_by_domain?: Record<string, Micros>;
+  presumed_domains?: string[];
   refusal?: Refusal;
 }
 interface Quote extends Route {

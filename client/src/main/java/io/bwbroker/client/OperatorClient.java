@@ -53,7 +53,7 @@ public final class OperatorClient implements AutoCloseable {
             Instant time) {}
 
     /**
-     * A charge, or a credit to {@code payer}.
+     * A charge, or a credit to {@code payer} or its adjustment.
      *
      * @param downstreamDomain null in the last domain of the path
      * @param downstreamBillingTime that of {@code downstreamMicros} in {@code downstreamDomain}; null if it equals {@code billingTime}
@@ -108,6 +108,17 @@ public final class OperatorClient implements AutoCloseable {
 
     public void forEachCredit(long afterSeq, Consumer<LedgerEntry> consumer) {
         forEachLine("/v1/domain/credits?after=" + afterSeq, LedgerEntry.class, consumer);
+    }
+
+    /** Their amounts are added to those of the credits, and can be negative. A domain whose release has no such listing has none. */
+    public void forEachAdjustment(long afterSeq, Consumer<LedgerEntry> consumer) {
+        try {
+            forEachLine("/v1/domain/adjustments?after=" + afterSeq, LedgerEntry.class, consumer);
+        } catch (RejectedException rejection) {
+            if (rejection.getStatusCode() != 404) {
+                throw rejection;
+            }
+        }
     }
 
     /** Returns all lines of the newline-delimited listing at {@code path}. */

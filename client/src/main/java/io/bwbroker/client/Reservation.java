@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param state "scheduled", "active", "impaired", "ended", "releasing" or "released"; null unless
  *     confirmed
  * @param creditMicrosByDomain null until a release has begun, as is their sum {@code creditMicros}
+ * @param presumedDomains those whose credit was set without their answer, as beyond a written-off carrier; the amounts are final
  * @param earlierRefusals the refusals that the origin routed around
  * @param createdAt the billing time of the charges; {@link #findCreditTime} gives that of a credit
  * @param extensions the request IDs of its confirmed, unreleased extensions, in order
@@ -41,6 +42,7 @@ public record Reservation(
         @Nullable Long totalMicros,
         @Nullable Long creditMicros,
         @Nullable Map<String, Long> creditMicrosByDomain,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> presumedDomains,
         @Nullable Refusal refusal,
         List<Refusal> earlierRefusals,
         Instant createdAt,

@@ -68,6 +68,7 @@ final class CarrierStatementCommand implements Callable<Integer> {
             currency = operator.getDirectory().currency();
             operator.forEachCharge(0, charge -> addEntry(domain, period, charge, false));
             operator.forEachCredit(0, credit -> addEntry(domain, period, credit, true));
+            operator.forEachAdjustment(0, adjustment -> addEntry(domain, period, adjustment, true));
         }
         PrintWriter output = command.commandLine().getOut();
         CsvOutput.writeRow(output, (Object[])

@@ -1,19 +1,15 @@
 package io.bwbroker.core.disruption;
 
-import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.signalling.Participant;
-import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Termination;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -21,49 +17,10 @@ import java.util.Set;
  * {@code COMMIT} leaves before the sender's record is durable. It then has no hold, and so never inquires.
  */
 final class OwedAborts {
-    private final class Delivery extends Outbox.AttemptEntry {
-        private final Termination row;
-
-        Delivery(LocalAttempt local, Termination row) {
-            super(local);
-            this.row = row;
-        }
-
-        @Override
-        protected void send() {
-            AttemptRecord attemptRecord = reader.log().findAttemptRecord(local);
-            if (attemptRecord != null && attemptRecord.hasHold()) {
-                // The origin has decided after all, so its release takes over.
-                onAborted(local);
-            } else if (!participant.isConnected(local.getDownstreamDomain())) {
-                awaitedNeighbourIds.add(local.getDownstreamDomain());
-                deliveries.remove(local.key());
-                cancel();
-            } else if (participant.findHold(local) == null) {
-                participant.terminate(local, row.getDisruption());
-            }
-        }
-
-        @Override
-        protected List<String> getDomains() {
-            return super.getDomains().subList(local.index(), local.attempt().getDomainsCount());
-        }
-
-        @Override
-        protected Sweep<?> getSource() {
-            return sweep;
-        }
-
-        @Override
-        protected void onEvicted() {
-            deliveries.remove(local.key());
-        }
-    }
-
     private final StoreReader reader;
     private final Participant participant;
     private final Sweep<?> sweep;
-    private final Map<ByteString, Delivery> deliveries = new HashMap<>();
+    private final DownstreamDeliveries deliveries;
     private final Set<String> awaitedNeighbourIds = new HashSet<>();
 
     /** {@code sweep} passes each row with {@code abort_owed} to {@link #startDelivery}. */
@@ -71,12 +28,13 @@ final class OwedAborts {
         this.reader = reader;
         this.participant = participant;
         this.sweep = sweep;
+        this.deliveries = new DownstreamDeliveries(reader.scheduler().getOutbox(), sweep);
     }
 
     /** Called before the hold of {@code local} is given up for {@code writeOff} of the downstream neighbour. */
     void addAbort(LocalAttempt local, Disruption writeOff) {
         Termination row = Termination.newBuilder()
-                .setReservationId("abort:" + local.getAttemptId())
+                .setReservationId(createRowId(local))
                 .setAttempt(local.key())
                 .setDisruption(writeOff)
                 .setComplete(true)
@@ -87,13 +45,28 @@ final class OwedAborts {
     }
 
     void startDelivery(LocalAttempt local, Termination row) {
+        if (participant.isConnected(local.getDownstreamDomain())) {
+            deliveries.startDelivery(local, () -> trySend(local, row.getDisruption()));
+        } else {
+            awaitedNeighbourIds.add(local.getDownstreamDomain());
+        }
+    }
+
+    private boolean trySend(LocalAttempt local, Disruption writeOff) {
+        AttemptRecord attemptRecord = reader.log().findAttemptRecord(local);
+        if (attemptRecord != null && attemptRecord.hasHold()) {
+            // The origin has decided after all, so its release takes over.
+            onAborted(local);
+            return false;
+        }
         if (!participant.isConnected(local.getDownstreamDomain())) {
             awaitedNeighbourIds.add(local.getDownstreamDomain());
-        } else if (!deliveries.containsKey(local.key())) {
-            Delivery delivery = new Delivery(local, row);
-            deliveries.put(local.key(), delivery);
-            reader.scheduler().getOutbox().add(delivery);
+            return false;
         }
+        if (participant.findHold(local) == null) {
+            participant.terminate(local, writeOff);
+        }
+        return true;
     }
 
     void onNeighbourConnected(String neighbourId) {
@@ -103,12 +76,15 @@ final class OwedAborts {
     }
 
     void onAborted(LocalAttempt local) {
-        Delivery delivery = deliveries.remove(local.key());
-        if (delivery != null) {
-            delivery.complete();
+        if (deliveries.completeDelivery(local)) {
+            Termination row = Objects.requireNonNull(reader.log().findTermination(createRowId(local)));
             reader.log()
                     .append(LogRecord.newBuilder()
-                            .setTermination(delivery.row.toBuilder().clearAbortOwed()));
+                            .setTermination(row.toBuilder().clearAbortOwed()));
         }
+    }
+
+    private static String createRowId(LocalAttempt local) {
+        return "abort:" + local.getAttemptId();
     }
 }

@@ -53,15 +53,11 @@ public final class TerminationHandler {
 
         @Override
         protected void onStalled() {
-            if (!local.isOrigin() && !ownReleases.containsKey(local.key())) {
-                OwnRelease release = new OwnRelease(
-                        local,
-                        requestPending
-                                ? Disruptions.backdate(
-                                        disruption, local.attempt().getStartS())
-                                : disruption);
-                ownReleases.put(local.key(), release);
-                reader.scheduler().getOutbox().add(release);
+            if (!local.isOrigin()) {
+                Disruption dated = requestPending
+                        ? Disruptions.backdate(disruption, local.attempt().getStartS())
+                        : disruption;
+                ownReleases.startDelivery(local, () -> tryOwnRelease(local, dated));
             }
         }
 
@@ -103,53 +99,6 @@ public final class TerminationHandler {
         }
     }
 
-    /** Releases here and downstream, until the credit or {@code ABORTED} shows that the downstream domains keep nothing. */
-    private final class OwnRelease extends Outbox.AttemptEntry {
-        private final Disruption disruption;
-
-        OwnRelease(LocalAttempt local, Disruption disruption) {
-            super(local);
-            this.disruption = disruption;
-        }
-
-        @Override
-        protected void send() {
-            // A recovery may not have returned the attempt record yet.
-            if (log.findAttemptRecord(local) != null && !isFinished()) {
-                participant.terminate(local, disruption);
-            }
-            if (isFinished()) {
-                ownReleases.remove(local.key());
-                cancel();
-            }
-        }
-
-        @Override
-        protected List<String> getDomains() {
-            return super.getDomains().subList(local.index(), local.attempt().getDomainsCount());
-        }
-
-        @Override
-        protected Sweep<?> getSource() {
-            return sweep;
-        }
-
-        @Override
-        protected void onEvicted() {
-            ownReleases.remove(local.key());
-        }
-
-        private boolean isFinished() {
-            AttemptRecord attemptRecord = log.findAttemptRecord(local);
-            return attemptRecord != null
-                    && (attemptRecord.hasHold()
-                            ? ReleaseStatuses.isCredited(attemptRecord)
-                            : local.isLast()
-                                    || Disruptions.isWriteOff(
-                                            disruption, local.getDomain(), local.getDownstreamDomain()));
-        }
-    }
-
     private final DomainState state;
     private final LeaderLog log;
     private final StoreReader reader;
@@ -163,7 +112,7 @@ public final class TerminationHandler {
     private final Sweep<Termination> sweep;
     private final PresumedReleases presumedReleases;
     private final OwedAborts owedAborts;
-    private final Map<ByteString, OwnRelease> ownReleases = new HashMap<>();
+    private final DownstreamDeliveries ownReleases;
     private final SetMultimap<String, PendingCall<Termination>> callsByReservationId = LinkedHashMultimap.create();
     private final Map<String, WriteOff> writeOffsByNeighbourId = new HashMap<>();
 
@@ -184,13 +133,29 @@ public final class TerminationHandler {
         this.presumedReleases = new PresumedReleases(state.getDomainId(), reader, participant);
         this.sweep = new Sweep<>(reader, () -> TerminationHandler::readIncomplete, this::execute);
         this.owedAborts = new OwedAborts(reader, participant, sweep);
+        this.ownReleases = new DownstreamDeliveries(reader.scheduler().getOutbox(), sweep);
         participant.setAbortedListener(local -> {
             owedAborts.onAborted(local);
-            OwnRelease release = ownReleases.remove(local.key());
-            if (release != null) {
-                release.complete();
-            }
+            ownReleases.completeDelivery(local);
         });
+    }
+
+    /** Releases here and downstream. Returns false once the credit or {@code ABORTED} shows that the downstream domains keep nothing. */
+    private boolean tryOwnRelease(LocalAttempt local, Disruption disruption) {
+        // A recovery may not have returned the attempt record yet.
+        if (log.findAttemptRecord(local) != null && !isOwnReleaseFinished(local, disruption)) {
+            participant.terminate(local, disruption);
+        }
+        return !isOwnReleaseFinished(local, disruption);
+    }
+
+    private boolean isOwnReleaseFinished(LocalAttempt local, Disruption disruption) {
+        AttemptRecord attemptRecord = log.findAttemptRecord(local);
+        return attemptRecord != null
+                && (attemptRecord.hasHold()
+                        ? ReleaseStatuses.isCredited(attemptRecord)
+                        : local.isLast()
+                                || Disruptions.isWriteOff(disruption, local.getDomain(), local.getDownstreamDomain()));
     }
 
     OwedAborts getOwedAborts() {

@@ -251,10 +251,7 @@ public final class Origin implements OriginListener, Releases.Resumption {
         if (ReleaseStatuses.isPresumed(credited)) {
             Reservation releasing =
                     Objects.requireNonNull(feeds.findReservation(local.getCustomer(), local.getRequestId()));
-            log.append(LogRecord.newBuilder()
-                    .addRelatedReservations(releasing.toBuilder()
-                            .setTiersPresumed(credited.getDisruptionsCount() == 0)
-                            .build()));
+            log.append(LogRecord.newBuilder().addRelatedReservations(releasing));
         }
     }
 }

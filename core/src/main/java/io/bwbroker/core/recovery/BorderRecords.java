@@ -14,7 +14,6 @@ import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.CommitReceipt;
-import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.ReleaseReceipt;
@@ -45,6 +44,9 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                         .setTakeoverS(Takeovers.getAttestedTimeS(attemptRecord))
                         .addAllExtraCreditsMicros(attemptRecord.getExtraCreditsMicrosList())
                         .addAllDisruptions(attemptRecord.getDisruptionsList());
+                if (attemptRecord.hasPresumerIndex()) {
+                    record.setPresumerIndex(attemptRecord.getPresumerIndex());
+                }
             }
         } else if (!hold.getContext().getReplacedAttempt().isEmpty()) {
             record.setContext(hold.getContext());
@@ -177,8 +179,7 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
         List<Long> timesS = new ArrayList<>();
         List<Long> extraCreditsMicros = List.of();
         ReleaseReceipt ownRelease = ReleaseReceipt.getDefaultInstance();
-        List<Disruption> claims = List.of();
-        boolean isPresumed = false;
+        ReleaseReceipt latest = ReleaseReceipt.getDefaultInstance();
         for (ByteString sealed : releaseReceipts) {
             ReleaseReceipt release = sealer.openRelease(local.key(), sealed);
             if (release.getCreditDeferred() && !timesS.isEmpty()) {
@@ -191,15 +192,20 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
             if (release.getReleaseTimesSCount() >= timesS.size()) {
                 timesS = new ArrayList<>(release.getReleaseTimesSList());
                 extraCreditsMicros = release.getExtraCreditsMicrosList();
-                claims = release.getClaimedDisruptionsList();
-                isPresumed = release.getReleasePresumed();
+                latest = release;
             }
         }
         ownRelease = ownRelease.toBuilder()
                 .clearClaimedDisruptions()
-                .addAllClaimedDisruptions(claims)
-                .setReleasePresumed(isPresumed)
+                .addAllClaimedDisruptions(latest.getClaimedDisruptionsList())
+                .setClaimedTakeoverS(latest.getClaimedTakeoverS())
+                .setReleasePresumed(latest.getReleasePresumed())
                 .build();
+        if (latest.hasPresumerIndex()) {
+            ownRelease = ownRelease.toBuilder()
+                    .setPresumerIndex(latest.getPresumerIndex())
+                    .build();
+        }
         // The downstream domains state their own times and disruptions, as in RELEASED.
         if (fromDownstream
                 && timesS.size() == 1
@@ -208,6 +214,12 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                 && record.getDisruptionsList().stream().allMatch(SignalValidator::isValidDisruption)
                 && SignalValidator.areValidCredits(record.getExtraCreditsMicrosList(), downstreamOffers.size())) {
             timesS.addAll(record.getReleaseTimesSList());
+            if (record.hasPresumerIndex()) {
+                ownRelease = ownRelease.toBuilder()
+                        .setPresumerIndex(
+                                Math.clamp(record.getPresumerIndex(), local.index(), local.getDomainCount() - 1))
+                        .build();
+            }
             AttemptRecord released = Billing.mergeAnswer(
                     AttemptRecord.newBuilder()
                             .setHold(Hold.newBuilder()

@@ -7,6 +7,7 @@ import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.model.feed.DepositedRows;
 import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.model.ledger.Adjustments;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.origin.rebuild.DepositRebuilder;
@@ -164,7 +165,10 @@ record DepositAdopter(
                     .setOffer(released.getHold().getOffer())
                     .build();
             adopter.adoptRecord(
-                    adopter.records().convertDepositedRelease(released, receipt), Set.of(), /* standsAlone= */ true);
+                    adopter.records().convertDepositedRelease(Adjustments.removeAdjustments(released), receipt),
+                    Set.of(),
+                    /* standsAlone= */ true);
+            adopter.participant().recoverAdjustments(local, released);
         }
     }
 

@@ -383,6 +383,11 @@ record RecordAdopter(
         if (!record.isCredited()) {
             return released;
         }
+        if (record.ownRelease().hasPresumerIndex()) {
+            released = released.toBuilder()
+                    .setPresumerIndex(record.ownRelease().getPresumerIndex())
+                    .build();
+        }
         // The neighbour gets the RELEASE of a presumed credit when it is connected. A repetition changes nothing.
         boolean presumed = record.ownRelease().getReleasePresumed()
                 || released.getDisruptionsList().stream()

@@ -56,6 +56,7 @@ public final class Participant implements NeighbourListener {
 
     private Consumer<LocalAttempt> abortedListener = _ -> {};
     private Consumer<LocalAttempt> releasedListener = _ -> {};
+    private Consumer<LocalAttempt> presumedListener = _ -> {};
 
     /** Takes over the holds in the state. */
     public Participant(
@@ -84,7 +85,15 @@ public final class Participant implements NeighbourListener {
         Admitter admitter = new Admitter(state, log, clockGuard, environment, options, signer, participations);
         sender = new SignalSender(log, scheduler, environment, origin);
         RefusalRecorder refusals = new RefusalRecorder(log, decisions, sender, environment);
-        releases = ReleaseHandler.create(state, reader, clockGuard, environment, sender, sealer);
+        releases = ReleaseHandler.create(
+                state,
+                log,
+                clockGuard,
+                environment,
+                sender,
+                sealer,
+                featureLevels,
+                local -> presumedListener.accept(local));
         holds = new HoldHandler(
                 participations,
                 log,
@@ -215,6 +224,19 @@ public final class Participant implements NeighbourListener {
     /** {@code listener} receives each attempt whose {@code RELEASE} the next domain has answered. */
     public void setReleasedListener(Consumer<LocalAttempt> listener) {
         releasedListener = listener;
+    }
+
+    /** {@code listener} receives each attempt whose presumed credits have changed, so that the next domain is owed them. */
+    public void setPresumedListener(Consumer<LocalAttempt> listener) {
+        presumedListener = listener;
+    }
+
+    /** Appends the adjustments of {@code deposited} that this domain lacks, if it has the credit. */
+    public void recoverAdjustments(LocalAttempt local, AttemptRecord deposited) {
+        AttemptRecord stored = reader.log().findAttemptRecord(local);
+        if (stored != null && ReleaseStatuses.isCredited(stored)) {
+            releases.presumptions().recoverAdjustments(local, stored, deposited);
+        }
     }
 
     /** Returns the attempts across the border with {@code neighbourId} that are held, or committed and not yet acknowledged. */
@@ -421,9 +443,8 @@ public final class Participant implements NeighbourListener {
             case CLEAR -> probes.onClear(local, signal);
             case PROBE_REFUSED -> probes.onProbeRefused(local, signal.getRefusal());
             case BLOCKED, BUSY, OVERLOADED, QUEUED, UNREACHABLE -> {
-                if (signal.getType() == Signal.Type.QUEUED && signal.getReleaseTimesSCount() > 0) {
-                    releases.onProgress(local, signal.getReleaseTimesSList());
-                } else {
+                // Feature level 0 reports the progress of a release as a QUEUED with release times.
+                if (signal.getReleaseTimesSCount() == 0) {
                     probes.forgetProbe(local, signal.getType());
                     sender.sendUpstream(local, signal);
                 }
@@ -454,8 +475,8 @@ public final class Participant implements NeighbourListener {
         if (findHold(local) != null) {
             writeOffHold(local, writeOff);
         }
-        terminate(local, writeOff);
-        releases.signals().answerIfAborted(local, writeOff);
+        releases.onAbort(local, writeOff);
+        holds.scheduleQueueCheck();
     }
 
     /** Rule 2: only the origin may presume an abort, and only for an attempt that it can no longer decide. */

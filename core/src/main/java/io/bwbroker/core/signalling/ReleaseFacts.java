@@ -39,7 +39,7 @@ record ReleaseFacts(DomainState state, LeaderLog log, ClockGuard clockGuard, Bro
         return boundedS;
     }
 
-    /** Returns whether {@code signal} is a plain release of unused time, whose write-off only fixes its time. */
+    /** Returns whether {@code signal} is a plain release of unused time, whose write-off only fixes its time. Feature level 0 sends those. */
     static boolean claimsCrossedRelease(LocalAttempt local, Signal signal) {
         return !local.isOrigin()
                 && signal.getReleasedAtS() < local.getEndS()

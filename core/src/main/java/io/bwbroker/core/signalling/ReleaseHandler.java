@@ -2,25 +2,21 @@ package io.bwbroker.core.signalling;
 
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
-import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.ReleaseStatuses;
-import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
-import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
-import io.bwbroker.proto.ReleaseStatus;
-import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,40 +27,43 @@ import org.jspecify.annotations.Nullable;
 record ReleaseHandler(
         DomainState state,
         LeaderLog log,
-        StoreReader reader,
         ClockGuard clockGuard,
         SignalSender sender,
         ReleaseSender signals,
         ReleaseFacts facts,
         ReleaseRecorder recorder,
-        ReplacedAllocations replaced) {
+        ReplacedAllocations replaced,
+        PresumedCredits presumptions) {
     static ReleaseHandler create(
             DomainState state,
-            StoreReader reader,
+            LeaderLog log,
             ClockGuard clockGuard,
             BrokerEnvironment environment,
             SignalSender sender,
-            ReceiptSealer sealer) {
-        LeaderLog log = reader.log();
+            ReceiptSealer sealer,
+            FeatureLevels featureLevels,
+            Consumer<LocalAttempt> presumptionListener) {
         ReleaseFacts facts = new ReleaseFacts(state, log, clockGuard, environment);
         ReleaseRecorder recorder =
                 new ReleaseRecorder(state, log, environment, sender, new ReleaseReceipts(log, sealer));
         return new ReleaseHandler(
                 state,
                 log,
-                reader,
                 clockGuard,
                 sender,
-                new ReleaseSender(log, environment, sender),
+                new ReleaseSender(log, sender),
                 facts,
                 recorder,
-                new ReplacedAllocations(state, log, clockGuard, sender, facts, recorder));
+                new ReplacedAllocations(state, log, clockGuard, sender, facts, recorder),
+                new PresumedCredits(recorder, featureLevels, presumptionListener));
     }
 
     /** At the origin, {@code record} carries the new value of the reservation. */
     void onRelease(LocalAttempt local, Signal signal, LogRecord.Builder record) {
         AttemptRecord released = recordRelease(local, signal, record);
-        if (released != null) {
+        if (released != null && signal.hasPresumerIndex()) {
+            signals.sendReleased(local, presumptions.adoptFigures(local, released, signal));
+        } else if (released != null) {
             continueRelease(local, released);
         }
     }
@@ -87,8 +86,10 @@ record ReleaseHandler(
         Hold replacement = signal.hasReplacementAttempt()
                 ? replaced.findNamedReplacement(hold, signal.getReplacementAttempt())
                 : replaced.findCommittedReplacement(hold);
+        // Presumed figures replace those of this domain before it writes its credit.
+        boolean deferred = signal.getCreditDeferred() || signal.hasPresumerIndex();
         AttemptRecord.Builder released = ReleaseStatuses.beginRelease(
-                        attemptRecord, facts.selectReleaseTimeS(local, hold, signal), signal.getCreditDeferred())
+                        attemptRecord, facts.selectReleaseTimeS(local, hold, signal), deferred)
                 .setRefundsTotal(record.getReservation().getNeverConfirmed());
         if (ReleaseFacts.claimsCrossedRelease(local, signal)
                 && released.getReleasedAtS() != clockGuard.boundEventTimeS(released.getReleasedAtS())) {
@@ -130,51 +131,23 @@ record ReleaseHandler(
                     facts.collectDisruptions(local, released.build(), signal, /* terminable= */ true);
             attemptRecord =
                     recorder.freeAllocation(local, released, disruptions, List.of(), null, LogRecord.newBuilder());
-        } else if (Disruptions.isWriteOff(termination) && reportsProgress(local, attemptRecord)) {
-            // From the end on it changes no credit, but the downstream domains keep the time that the other side
-            // presumes.
-            Disruption afterEnd =
-                    termination.toBuilder().setStartS(local.getEndS()).build();
-            attemptRecord =
-                    recorder.storeIfChanged(attemptRecord, Billing.mergeDisruptions(attemptRecord, List.of(afterEnd)));
         } else if (ReleaseStatuses.awaitsCredit(attemptRecord) && Disruptions.isWriteOff(termination)) {
             attemptRecord = recorder.storeIfChanged(attemptRecord, addWriteOff(attemptRecord, termination));
         }
         continueRelease(local, attemptRecord);
     }
 
-    /** Returns whether {@code released} has a pending credit that follows from the offers' tiers alone. */
-    private static boolean isPendingPlainRelease(AttemptRecord released) {
-        return ReleaseStatuses.getStatus(released) == ReleaseStatus.PENDING
-                && released.hasReplacementAttempt()
-                && released.getReplacementAttempt().isEmpty()
-                && released.getDisruptionsList().stream()
-                        .allMatch(known -> Disruptions.isWriteOffAfter(
-                                known, released.getHold().getAllocation().getEndS()));
+    /** As {@link #terminate}, for the {@code ABORT} of an upstream neighbour that has no charge. */
+    void onAbort(LocalAttempt local, Disruption writeOff) {
+        AttemptRecord attemptRecord = log.findAttemptRecord(local.key());
+        if (attemptRecord != null && ReleaseStatuses.isCredited(attemptRecord)) {
+            presumptions.adoptAbort(local, attemptRecord);
+        }
+        terminate(local, writeOff);
+        signals.answerIfAborted(local, writeOff);
     }
 
-    /** Returns whether the domain before the upstream neighbour is told that the release has crossed that neighbour. */
-    private static boolean reportsProgress(LocalAttempt local, AttemptRecord released) {
-        return local.index() >= 2 && isPendingPlainRelease(released);
-    }
-
-    /** {@code releaseTimesS} are those of the next domain, or of the next two. */
-    void onProgress(LocalAttempt local, List<Long> releaseTimesS) {
-        reader.runWhenResident(local.getAttemptRecordKey(), () -> {
-            AttemptRecord pending = log.findAttemptRecord(local.key());
-            if (pending == null || !isPendingPlainRelease(pending)) {
-                return;
-            }
-            if (releaseTimesS.size() > 1) {
-                recorder.storeIfChanged(
-                        pending, pending.toBuilder().setReleaseCrossed(true).build());
-            } else if (!local.isOrigin()) {
-                signals.sendProgress(local, List.of(pending.getReleasedAtS(), releaseTimesS.getFirst()));
-            }
-        });
-    }
-
-    /** Unless both sides of a dead carrier know that the release has crossed it, both credit it as a termination. */
+    /** Both sides of a dead carrier credit a pending release as a termination. */
     private static AttemptRecord addWriteOff(AttemptRecord pending, Disruption writeOff) {
         List<Disruption> disruptions = new ArrayList<>(pending.getOutageCopiesList());
         boolean ended = pending.getHold().getAllocation().getEndS() <= writeOff.getStartS();
@@ -195,35 +168,17 @@ record ReleaseHandler(
                 return;
             }
         } else if (writeOff != null) {
-            AttemptRecord presumed = isPendingPlainRelease(attemptRecord)
-                            && (attemptRecord.getReleaseCrossed() || hasDepositedTiersPresumption(local))
-                    ? attemptRecord
-                    : addWriteOff(attemptRecord, writeOff);
-            presumeCredits(local, ReleaseStatuses.presumeCredit(presumed).build());
+            signals.sendReleased(local, presumptions.presumeCredits(local, addWriteOff(attemptRecord, writeOff)));
         } else if (local.isLast()) {
-            writeCredit(local, ReleaseStatuses.settleCredit(attemptRecord).build(), Signal.getDefaultInstance());
+            settleCredit(local, attemptRecord, Signal.getDefaultInstance());
         } else if (isBorderClosed(local.getDownstreamDomain())) {
-            presumeCredits(local, ReleaseStatuses.presumeCredit(attemptRecord).build());
+            signals.sendReleased(local, presumptions.presumeCredits(local, attemptRecord));
             return;
         }
         if (!local.isLast() && writeOff == null) {
             sender.reportIfUnreachable(local);
             signals.sendRelease(local, attemptRecord, isCreditDeferred(local, attemptRecord));
-            if (reportsProgress(local, attemptRecord)) {
-                signals.sendProgress(local, List.of(attemptRecord.getReleasedAtS()));
-            }
         }
-    }
-
-    /** Returns whether a state that this origin has lost had credited {@code local} by the refund tiers. */
-    private boolean hasDepositedTiersPresumption(LocalAttempt local) {
-        if (!local.isOrigin() || state.getHeaderView().getIncarnation() == 0) {
-            return false;
-        }
-        Reservation deposited = Deposits.getRow(
-                        log::find, StoreKeys.createReservationKey(local.getCustomer(), local.getRequestId()))
-                .getReservation();
-        return deposited.getTiersPresumed() && deposited.getAttempt().equals(local.key());
     }
 
     /** The owner of the last link has no allocation across a closed border, and no signal crosses it. */
@@ -294,8 +249,9 @@ record ReleaseHandler(
                     local.isOrigin() ? attemptRecord.getReleasedAtS() : 0);
             AttemptRecord merged = Billing.mergeAnswer(attemptRecord, reported, local.attempt(), local.index());
             AttemptRecord attested = Takeovers.applyAttestation(merged, local.getDomain(), signal.getTakeoverS());
-            writeCredit(local, ReleaseStatuses.settleCredit(attested).build(), signal);
-        } else {
+            signals.sendReleased(local, presumptions.acceptAnswer(local, attested, signal));
+        } else if (!ReleaseStatuses.isPresumed(attemptRecord)
+                || presumptions.isAcknowledged(local, attemptRecord, signal)) {
             signals.sendReleased(local, recorder.clearPresumption(local, attemptRecord, signal.getReceiptsList()));
         }
     }
@@ -313,27 +269,16 @@ record ReleaseHandler(
             AttemptRecord aborted = addWriteOff(
                     attemptRecord,
                     Disruptions.markUnconfirmed(writeOff, local.attempt().getStartS()));
-            presumeCredits(local, ReleaseStatuses.settleCredit(aborted).build());
+            settleCredit(local, aborted, PresumedCredits.createImpliedAnswer(aborted));
         }
         return true;
     }
 
-    /** Writes the credit that the downstream offers imply. */
-    private void presumeCredits(LocalAttempt local, AttemptRecord pending) {
-        AttemptRecord downstream = Billing.addDisruptionCredits(
-                pending.toBuilder().clearExtraCreditsMicros().build(),
-                pending.getDownstreamOffersList(),
-                pending.getReleasedAtS());
-        writeCredit(
+    private void settleCredit(LocalAttempt local, AttemptRecord pending, Signal answer) {
+        signals.sendReleased(
                 local,
-                pending,
-                Signal.newBuilder()
-                        .addAllExtraCreditsMicros(downstream.getExtraCreditsMicrosList())
-                        .build());
-    }
-
-    private void writeCredit(LocalAttempt local, AttemptRecord credited, Signal answer) {
-        signals.sendReleased(local, recorder.appendCredit(local, credited, answer));
+                recorder.appendCredit(
+                        local, ReleaseStatuses.settleCredit(pending).build(), answer));
     }
 
     /** A termination or {@code SUPERSEDE} precedes the upstream domains' releases, and they can recover those only from what this domain keeps. */

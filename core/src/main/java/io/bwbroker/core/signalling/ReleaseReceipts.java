@@ -56,6 +56,9 @@ record ReleaseReceipts(LeaderLog log, ReceiptSealer sealer) {
     /** Returns the receipt of a credit that follows the freeing of the allocation. */
     ByteString sealCredit(LocalAttempt local, AttemptRecord credited) {
         ReleaseReceipt.Builder receipt = local.isLast() ? describeCause(local, credited) : ReleaseReceipt.newBuilder();
+        if (credited.hasPresumerIndex()) {
+            receipt.setPresumerIndex(credited.getPresumerIndex());
+        }
         receipt.addAllClaimedDisruptions(listClaimedDisruptions(local, credited))
                 .setClaimedTakeoverS(credited.getClaimedTakeoverS())
                 .setReleasePresumed(ReleaseStatuses.isPresumed(credited))

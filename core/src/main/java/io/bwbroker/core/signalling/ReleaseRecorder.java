@@ -3,11 +3,13 @@ package io.bwbroker.core.signalling;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.model.ledger.Adjustments;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.PendingEntry;
+import io.bwbroker.proto.AdjustmentRecord;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Deposit;
 import io.bwbroker.proto.Disruption;
@@ -73,17 +75,40 @@ record ReleaseRecorder(
 
     /** {@code released} has the status of its credit, and {@code answer} the figures of the downstream domains. Returns the stored record. */
     AttemptRecord appendCredit(LocalAttempt local, AttemptRecord released, Signal answer) {
-        List<Long> downstreamTimesS = answer.getReleaseTimesSList();
-        boolean allEqual = downstreamTimesS.stream().allMatch(timeS -> timeS == released.getReleasedAtS());
-        AttemptRecord credited = Billing.addDownstreamCredits(released, answer.getExtraCreditsMicrosList())
-                .clearReleaseCrossed()
-                .addAllDownstreamReleasedAtS(allEqual ? List.of() : downstreamTimesS)
-                .build();
+        AttemptRecord credited = addAnswer(released, answer);
         credited = addReceipts(local, credited, answer.getReceiptsList())
                 .addReleaseReceipts(receipts.sealCredit(local, credited))
                 .build();
         appendRelease(local, credited, LogRecord.newBuilder().setCredit(createReleaseRecord(local, credited)));
         return credited;
+    }
+
+    /** Returns {@code released} with the figures of the downstream domains in {@code answer}. */
+    static AttemptRecord addAnswer(AttemptRecord released, Signal answer) {
+        List<Long> downstreamTimesS = answer.getReleaseTimesSList();
+        boolean allEqual = downstreamTimesS.stream().allMatch(timeS -> timeS == released.getReleasedAtS());
+        return Billing.addDownstreamCredits(released, answer.getExtraCreditsMicrosList())
+                .addAllDownstreamReleasedAtS(allEqual ? List.of() : downstreamTimesS)
+                .build();
+    }
+
+    /** No receipt has an adjustment, so {@code adjusted} is deposited. */
+    void appendAdjustment(LocalAttempt local, AttemptRecord credited, AttemptRecord adjusted) {
+        long seq = state.getHeader().getAdjustmentCount() + 1;
+        long timeMs = environment.getDomainTimeMs();
+        LedgerEntry adjustedCredit = Billing.createCredit(seq, adjusted, timeMs);
+        LedgerEntry credit = Billing.createCredit(seq, credited, timeMs);
+        AdjustmentRecord.Builder record = AdjustmentRecord.newBuilder()
+                .setAttemptRecord(adjusted)
+                .addAllAdjustments(Adjustments.createEntries(credit, adjustedCredit));
+        if (record.getAdjustmentsCount() > 0) {
+            record.setAdjustedCredit(adjustedCredit);
+            String detail =
+                    "credit from " + credit.getAmountMicros() + " to " + adjustedCredit.getAmountMicros() + " micros";
+            log.getOpenEntry().runWhenDurable(() -> environment.logEvent("adjusted", local.getReservationId(), detail));
+        }
+        appendWithDeposit(adjusted, LogRecord.newBuilder().setAdjustment(record))
+                .markAwaited();
     }
 
     /** The credit stays as it was presumed. The neighbour needs {@code receipts} to recover its own. */
@@ -128,9 +153,10 @@ record ReleaseRecorder(
 
     /** Appends {@code record}, which stores {@code released}, and deposits that if it is isolated. */
     private PendingEntry appendRelease(LocalAttempt local, AttemptRecord released, LogRecord.Builder record) {
-        if (!isIsolated(local, released)) {
-            return log.append(record);
-        }
+        return isIsolated(local, released) ? appendWithDeposit(released, record) : log.append(record);
+    }
+
+    private PendingEntry appendWithDeposit(AttemptRecord released, LogRecord.Builder record) {
         return log.appendAtomically(() -> {
             log.append(record);
             log.appendDeposit(Deposit.newBuilder().addIsolatedReleases(released).build());

@@ -2,8 +2,8 @@ package io.bwbroker.core.signalling;
 
 import static io.bwbroker.core.signalling.SignalSender.createSignal;
 
+import com.google.common.collect.Iterables;
 import io.bwbroker.core.admission.LocalAttempt;
-import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Disruptions;
@@ -17,7 +17,7 @@ import java.util.Collections;
 import java.util.List;
 
 /** Sends the signals of a release, each once the records that it depends on are durable. */
-record ReleaseSender(LeaderLog log, BrokerEnvironment environment, SignalSender sender) {
+record ReleaseSender(LeaderLog log, SignalSender sender) {
     /** {@code deferred} means that the downstream domains only free their allocations. */
     void sendRelease(LocalAttempt local, AttemptRecord released, boolean deferred) {
         Signal.Builder signal = Disruptions.addDisruptions(
@@ -29,9 +29,17 @@ record ReleaseSender(LeaderLog log, BrokerEnvironment environment, SignalSender 
         if (released.hasReplacementAttempt()) {
             signal.setReplacementAttempt(released.getReplacementAttempt());
         }
-        // No other domain may credit a disruption that a failover of this one can lose.
-        if (released.getDisruptionsList().stream()
-                .anyMatch(known -> known.getDomain().equals(local.getDomain()))) {
+        boolean presumed = ReleaseStatuses.isPresumed(released);
+        if (presumed) {
+            List<Long> timesS = Billing.listReleaseTimesS(released);
+            signal.setPresumerIndex(PresumedCredits.getPresumerIndex(local, released))
+                    .addAllReleaseTimesS(timesS.subList(1, timesS.size()))
+                    .addAllExtraCreditsMicros(Iterables.skip(released.getExtraCreditsMicrosList(), 1));
+        }
+        // No other domain may credit from what a failover of this one can lose.
+        if (presumed
+                || released.getDisruptionsList().stream()
+                        .anyMatch(known -> known.getDomain().equals(local.getDomain()))) {
             log.runWhenAllDurable(() -> sender.sendDownstream(local, signal));
         } else {
             sender.sendDownstreamOnceDurableAtOrigin(local, signal);
@@ -40,13 +48,16 @@ record ReleaseSender(LeaderLog log, BrokerEnvironment environment, SignalSender 
 
     void sendReleased(LocalAttempt local, AttemptRecord credited) {
         if (!credited.getAwaitsUpstreamRelease()) {
-            Signal released = Disruptions.addDisruptions(
+            Signal.Builder answer = Disruptions.addDisruptions(
                             createSignal(Signal.Type.RELEASED, local), credited.getDisruptionsList())
                     .addAllReleaseTimesS(Billing.listReleaseTimesS(credited))
                     .addAllExtraCreditsMicros(credited.getExtraCreditsMicrosList())
                     .setTakeoverS(Takeovers.getAttestedTimeS(credited))
-                    .addAllReceipts(sender.limitReceipts(local, credited.getReleaseReceiptsList()))
-                    .build();
+                    .addAllReceipts(sender.limitReceipts(local, credited.getReleaseReceiptsList()));
+            if (credited.hasPresumerIndex()) {
+                answer.setPresumerIndex(credited.getPresumerIndex());
+            }
+            Signal released = answer.build();
             log.runWhenAllDurable(() -> sender.sendUpstream(local, released));
         }
     }
@@ -100,13 +111,5 @@ record ReleaseSender(LeaderLog log, BrokerEnvironment environment, SignalSender 
                                     .addDisruptions(writeOff)
                                     .build()));
         }
-    }
-
-    /** It is a {@code QUEUED}, because earlier releases reject a new type and would take a {@code RELEASED} for the answer. */
-    void sendProgress(LocalAttempt local, List<Long> releaseTimesS) {
-        Signal progress = createSignal(Signal.Type.QUEUED, local)
-                .addAllReleaseTimesS(releaseTimesS)
-                .build();
-        log.runWhenAllDurable(() -> environment.sendSignal(local.getUpstreamDomain(), progress));
     }
 }

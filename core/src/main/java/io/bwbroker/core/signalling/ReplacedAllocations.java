@@ -39,7 +39,7 @@ record ReplacedAllocations(
                 : null;
     }
 
-    /** Returns the latest committed hold that replaces {@code old}, for a {@code RELEASE} from an earlier release, which names none. */
+    /** Returns the latest committed hold that replaces {@code old}, for a {@code RELEASE} whose sender cannot name it. */
     @Nullable
     Hold findCommittedReplacement(Hold old) {
         long seq = old.getDecision().getSeq();

@@ -77,17 +77,31 @@ public final class SignalValidator {
             case RELEASE ->
                 isValidTime(signal.getReleasedAtS())
                                 && signal.getReplacementAttempt().size() <= MAX_CONTEXT_BYTES
-                        ? null
+                        ? findPresumptionProblem(local, signal)
                         : "released_at_s or replacement_attempt is out of range";
             case RELEASED ->
                 (signal.getReleaseTimesSCount() == 0 || signal.getReleaseTimesSCount() == downstreamCount)
                                 && signal.getReleaseTimesSList().stream().allMatch(SignalValidator::isValidTime)
                                 && areValidCredits(signal.getExtraCreditsMicrosList(), downstreamCount)
+                                && signal.getPresumerIndex() >= 0
+                                && signal.getPresumerIndex() < local.getDomainCount()
                         ? null
-                        : "release_times_s or extra_credits_micros does not fit the path";
+                        : "release_times_s, extra_credits_micros or presumer_index does not fit the path";
             case DISRUPTED, NOTED, VERIFY, TYPE_UNSPECIFIED, UNRECOGNIZED -> "unknown type";
             default -> null;
         };
+    }
+
+    private static @Nullable String findPresumptionProblem(LocalAttempt local, Signal release) {
+        int domainCount = local.getDownstreamCount() + 1;
+        return !release.hasPresumerIndex()
+                        || (release.getPresumerIndex() >= 0
+                                && release.getPresumerIndex() < local.index()
+                                && release.getReleaseTimesSCount() == domainCount
+                                && release.getReleaseTimesSList().stream().allMatch(SignalValidator::isValidTime)
+                                && areValidCredits(release.getExtraCreditsMicrosList(), domainCount))
+                ? null
+                : "the presumed credits do not fit the path";
     }
 
     private static boolean isValidLoad(PlannedLoad load) {

@@ -5,6 +5,7 @@ import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.model.ledger.LedgerChange;
 import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.proto.AdjustmentRecord;
 import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.DecisionRecord;
 import io.bwbroker.proto.LedgerEntry;
@@ -44,6 +45,17 @@ record LedgerWriter(StateHeader.Builder header, RecentAttemptRecords recentAttem
         recentAttemptRecords.addCredit(release.getAttemptRecord(), transaction);
         header.setCreditCount(checkNextSeq("credit", credit.getSeq(), header.getCreditCount()));
         transaction.insert(Table.CREDIT.createKey(credit.getSeq()), credit);
+    }
+
+    void appendAdjustments(AdjustmentRecord record, Transaction transaction) {
+        for (LedgerEntry adjustment : record.getAdjustmentsList()) {
+            header.setAdjustmentCount(checkNextSeq("adjustment", adjustment.getSeq(), header.getAdjustmentCount()));
+            transaction.insert(Table.ADJUSTMENT.createKey(adjustment.getSeq()), adjustment);
+        }
+        if (record.hasAdjustedCredit()) {
+            LedgerEntry credit = record.getAdjustedCredit();
+            transaction.put(Table.ADJUSTED_CREDIT.createKey(credit.getReservationIdBytes()), credit);
+        }
     }
 
     static long checkNextSeq(String kind, long seq, long count) {

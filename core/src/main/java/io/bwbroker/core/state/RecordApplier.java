@@ -10,6 +10,7 @@ import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.LoadTable.Transition;
+import io.bwbroker.proto.AdjustmentRecord;
 import io.bwbroker.proto.AdoptionRecord;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BootstrapRecord;
@@ -86,6 +87,7 @@ record RecordApplier(
             case RELEASE -> applyRelease(record.getRelease(), transaction);
             case FREED_ATTEMPT_RECORD -> applyFreedAttemptRecord(record.getFreedAttemptRecord(), transaction);
             case CREDIT -> applyCredit(record.getCredit(), transaction);
+            case ADJUSTMENT -> applyAdjustment(record.getAdjustment(), transaction);
             case LATE_RECEIPTS -> applyLateReceipts(record.getLateReceipts(), transaction);
             case UPDATED_ATTEMPT_RECORD -> applyUpdatedAttemptRecord(record.getUpdatedAttemptRecord(), transaction);
             case DELAYED_EVENT -> applyDelayedEvent(record.getDelayedEvent(), transaction);
@@ -316,6 +318,15 @@ record RecordApplier(
             transaction.insert(
                     Table.PRESUMED_RELEASE.createKey(hold.getDecision().getSeq()), hold);
         }
+    }
+
+    private void applyAdjustment(AdjustmentRecord record, Transaction transaction) {
+        Hold hold = record.getAttemptRecord().getHold();
+        ledger.appendAdjustments(record, transaction);
+        if (ReleaseStatuses.isPresumed(record.getAttemptRecord())) {
+            transaction.put(Table.PRESUMED_RELEASE.createKey(hold.getDecision().getSeq()), hold);
+        }
+        transaction.put(Table.ATTEMPT_RECORD.createKey(hold.getAttempt()), record.getAttemptRecord());
     }
 
     private void applyBootstrap(BootstrapRecord bootstrap, Transaction transaction) {

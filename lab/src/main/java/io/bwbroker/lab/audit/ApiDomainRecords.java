@@ -123,6 +123,11 @@ final class ApiDomainRecords implements DomainRecords, AutoCloseable {
     }
 
     @Override
+    public void forEachAdjustment(Consumer<LedgerEntry> consumer) {
+        operator.forEachAdjustment(0, consumer);
+    }
+
+    @Override
     public void close() {
         operator.close();
         customers.values().forEach(BrokerClient::close);

@@ -283,6 +283,11 @@ public final class Audit {
             creditCount.increment();
             lookup.apply(credit.reservationId()).addCredit(credit);
         });
+        SequenceCheck adjustments = new SequenceCheck(Promise.CHARGES, id, "adjustment");
+        domain.forEachAdjustment(adjustment -> {
+            adjustments.checkNext(adjustment.seq());
+            lookup.apply(adjustment.reservationId()).addAdjustment(adjustment);
+        });
 
         ConfigHistory history = Objects.requireNonNull(network.findHistory(id));
         Instant now = Instant.now();

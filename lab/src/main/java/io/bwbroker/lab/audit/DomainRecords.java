@@ -53,4 +53,6 @@ interface DomainRecords {
     void forEachCharge(Consumer<LedgerEntry> consumer);
 
     void forEachCredit(Consumer<LedgerEntry> consumer);
+
+    void forEachAdjustment(Consumer<LedgerEntry> consumer);
 }

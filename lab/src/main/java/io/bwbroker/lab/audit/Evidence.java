@@ -64,6 +64,13 @@ final class Evidence {
         credit = new Amounts(entry.amountMicros(), "", 0);
     }
 
+    /** Follows the credits. The credit of an adjustment is unknown if it was written after they were read. */
+    void addAdjustment(LedgerEntry entry) {
+        if (credit != null) {
+            credit = new Amounts(LongMath.saturatedAdd(credit.amountMicros(), entry.amountMicros()), "", 0);
+        }
+    }
+
     /** Adds the allocation, if there is one, on its own links, on the borders that the charge names and at the origin. */
     void addAllocationTo(ConfirmedLoadCheck check, Network network) {
         if (allocation == null) {
@@ -96,7 +103,7 @@ final class Evidence {
         if (after.outcome().confirmed() && hopIndex >= 0) {
             checkPresentRecords(violations, after, hopIndex, network);
         } else if (after.writtenOff()) {
-            checkWrittenOff(violations, before);
+            checkWrittenOff(violations, before, isBeyondOmittedDomain(after, network));
         } else if (after.progress() != Progress.PENDING || creditCount > 0) {
             checkAbsence(violations, after);
         }
@@ -175,11 +182,20 @@ final class Evidence {
                 && !refused;
     }
 
+    /** Presumed credits reach this domain only through every earlier one of the path. */
+    private boolean isBeyondOmittedDomain(OriginRecord record, Network network) {
+        List<String> domains = record.outcome().route().domains();
+        return domains.subList(0, Math.max(0, domains.indexOf(domain))).stream()
+                .anyMatch(earlier -> network.findHistory(earlier) == null);
+    }
+
     /** A request that has ended with 410 costs nothing, and keeps no capacity. */
-    private void checkWrittenOff(List<Violation> violations, OriginRecord before) {
+    private void checkWrittenOff(List<Violation> violations, OriginRecord before, boolean awaitsAdjustment) {
         long chargedMicros = charge == null ? 0 : charge.amountMicros();
         long creditedMicros = credit == null ? 0 : credit.amountMicros();
-        if (chargedMicros != creditedMicros && (before.writtenOff() || (charge != null && credit != null))) {
+        if (chargedMicros != creditedMicros
+                && !(awaitsAdjustment && credit != null && creditedMicros < chargedMicros)
+                && (before.writtenOff() || (charge != null && credit != null))) {
             reportViolation(
                     violations,
                     Promise.CHARGES,
@@ -221,7 +237,11 @@ final class Evidence {
         } else if (credit != null && after.progress() == Progress.RELEASED) {
             // Until then, the origin has only estimated the credits.
             long expectedMicros = after.creditsMicros().get(hopIndex);
-            if (credit.amountMicros() != expectedMicros
+            boolean awaitsAdjustment = hopIndex >= after.firstPresumedIndex()
+                    && isBeyondOmittedDomain(after, network)
+                    && credit.amountMicros() >= 0
+                    && credit.amountMicros() <= expectedCharge.amountMicros();
+            if ((credit.amountMicros() != expectedMicros && !awaitsAdjustment)
                     || expectedMicros < 0
                     || expectedMicros > expectedCharge.amountMicros()) {
                 reportViolation(

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A reservation document in the compact form in which the audit keeps millions.
  *
  * @param creditsMicros by hop; {@link #ABSENT} before a release
+ * @param firstPresumedIndex of the first hop with a presumed credit, or the number of hops
  */
 record OriginRecord(
         Progress progress,
@@ -24,6 +25,7 @@ record OriginRecord(
         boolean replacement,
         Outcome outcome,
         ImmutableLongArray creditsMicros,
+        int firstPresumedIndex,
         long createdAtS) {
     /** Stands for an amount that the document omits. */
     static final long ABSENT = Long.MIN_VALUE;
@@ -38,6 +40,7 @@ record OriginRecord(
             false,
             new Outcome(false, new Route("", "", List.of(), List.of(), List.of()), 0, 0, 0, NO_AMOUNTS, ABSENT, null),
             NO_AMOUNTS,
+            0,
             0);
 
     /** {@code domains} and {@code decisions} are by hop. */
@@ -84,6 +87,7 @@ record OriginRecord(
                 document.replaces() != null,
                 outcome,
                 progress.isAtLeast(Progress.RELEASING) ? collectAmounts(hops, document::findCreditMicros) : NO_AMOUNTS,
+                hops.size() - document.presumedDomains().size(),
                 document.createdAt().getEpochSecond());
     }
 

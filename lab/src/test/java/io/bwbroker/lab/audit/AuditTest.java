@@ -210,6 +210,31 @@ class AuditTest {
                 .containsExactly(2L, 1L, 6L, 3L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"30, 20, 1, true", "30, 19, 1, false", "50, 1, 1, false", "30, 20, 2, false"})
+    void addsAdjustmentsToTheCredit(long creditMicros, long adjustmentMicros, long seq, boolean isClean)
+            throws InterruptedException {
+        federation.destination.credits.set(0, createEntry(1, "released", creditMicros, "", 0));
+        federation.destination.adjustments.add(createEntry(seq, "released", adjustmentMicros, "", 0));
+
+        assertThat(federation.runAudit().isClean()).isEqualTo(isClean);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true, 0", "true, false, 1", "false, true, 1"})
+    void acceptsAnotherCreditThanThePresumedOneOnlyBeyondAnOmittedDomain(
+            boolean isPresumed, boolean isTransitDown, int expectedViolationCount) throws InterruptedException {
+        ObjectNode document = FakeFederation.createReleasedDocument("released");
+        if (isPresumed) {
+            document.putArray("presumed_domains").add("b").add("c");
+        }
+        federation.putDocument(document);
+        federation.destination.credits.set(0, createEntry(1, "released", 30, "", 0));
+        federation.transit.down = isTransitDown;
+
+        assertThat(federation.runAudit().violations()).hasSize(expectedViolationCount);
+    }
+
     @Test
     void acceptsFullLinksWhoseIntervalsOnlyTouch() throws InterruptedException {
         federation.confirmReservation("equal", START);

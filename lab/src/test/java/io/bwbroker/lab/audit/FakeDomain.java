@@ -36,6 +36,7 @@ final class FakeDomain implements DomainRecords {
     final List<Allocation> allocations = new ArrayList<>();
     final List<Decision> decisions = new ArrayList<>();
     final List<LedgerEntry> charges = new ArrayList<>();
+    final List<LedgerEntry> adjustments = new ArrayList<>();
     final List<LedgerEntry> credits = new ArrayList<>();
     final List<Change> changes = new ArrayList<>();
     Instant lossEnd = Instant.MIN;
@@ -146,5 +147,10 @@ final class FakeDomain implements DomainRecords {
     @Override
     public void forEachCredit(Consumer<LedgerEntry> consumer) {
         credits.forEach(consumer);
+    }
+
+    @Override
+    public void forEachAdjustment(Consumer<LedgerEntry> consumer) {
+        adjustments.forEach(consumer);
     }
 }

@@ -137,6 +137,8 @@ public final class Backup implements AutoCloseable {
             checkRecordCount("charges", counter -> history.scanCharges(0, counter::test), counts.getChargeCount());
             checkRecordCount("credits", counter -> history.scanCredits(0, counter::test), counts.getCreditCount());
             checkRecordCount(
+                    "adjustments", counter -> history.scanAdjustments(0, counter::test), counts.getAdjustmentCount());
+            checkRecordCount(
                     "configuration changes",
                     counter -> history.scanConfigChanges(0, counter::test),
                     counts.getConfigChangeCount());

@@ -81,6 +81,7 @@ public final class ReservationDocuments {
         writeNegotiation(json, reservation);
         if (reservation.getPhase() == Phase.RELEASING || reservation.getPhase() == Phase.RELEASED) {
             writeCredits(json, List.of(reservation));
+            writePresumedDomains(json, reservation);
         }
         if (reservation.getPhase() == Phase.RELEASED) {
             Json.writeTime(json, "released_at", reservation.getReleasedAtS());
@@ -226,6 +227,16 @@ public final class ReservationDocuments {
             json.writeNumberField(credit.getKey(), credit.getValue());
         }
         json.writeEndObject();
+    }
+
+    private static void writePresumedDomains(JsonGenerator json, Reservation reservation) throws IOException {
+        List<String> domainIds = reservation.getHopsList().stream()
+                .filter(Hop::getCreditPresumed)
+                .map(Hop::getDomain)
+                .toList();
+        if (!domainIds.isEmpty()) {
+            Json.writeStrings(json, "presumed_domains", domainIds);
+        }
     }
 
     private static void writeReleaseTimes(JsonGenerator json, Reservation reservation) throws IOException {

@@ -68,7 +68,7 @@ record Border(Proposal proposal, boolean initiator) {
                 && reservationId.startsWith("/", getLocalId().length());
     }
 
-    /** Visits the shared entries of the period that follow {@code start}, and returns the end of the ledgers. */
+    /** Visits the shared entries of the period that follow {@code start}, each credit with its adjustments, and returns the end of the ledgers. */
     LedgerPosition scanEntries(
             LocalDomain.LedgerSnapshot snapshot, LedgerPosition start, Consumer<BorderEntry> visitor) {
         return scanEntries(snapshot, start, (entry, _) -> visitor.accept(entry));
@@ -81,7 +81,10 @@ record Border(Proposal proposal, boolean initiator) {
         Projection charges = new Projection(false, start.chargeSeq(), snapshot, visitor);
         Projection credits = new Projection(true, start.creditSeq(), snapshot, visitor);
         history.scanCharges(start.chargeSeq(), charges);
-        history.scanCredits(start.creditSeq(), credits);
+        boolean hasAdjustments = history.hasAdjustments();
+        history.scanCredits(
+                start.creditSeq(),
+                credit -> credits.test(hasAdjustments && isShared(credit) ? history.applyAdjustments(credit) : credit));
         return new LedgerPosition(charges.lastSeq, credits.lastSeq);
     }
 

@@ -80,6 +80,12 @@ public final class ListingRoutes {
                 "limit");
         addRoute(
                 routes,
+                "adjustments",
+                call -> listSequence(call, History::scanAdjustments, LedgerEntry::getSeq, RecordDocuments::writeCredit),
+                "after",
+                "limit");
+        addRoute(
+                routes,
                 "changes",
                 call -> listSequence(
                         call, History::scanConfigChanges, ConfigChangeEntry::getSeq, ConfigDocuments::writeChange),

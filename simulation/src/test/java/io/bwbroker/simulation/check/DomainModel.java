@@ -5,6 +5,7 @@ import static com.google.common.base.Verify.verify;
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.model.ledger.Adjustments;
 import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.core.model.store.AttemptRecordKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
@@ -12,6 +13,7 @@ import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.ConfigChangeEntry;
+import io.bwbroker.proto.CreditFigures;
 import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.DomainConfig;
@@ -59,6 +61,7 @@ public final class DomainModel {
     private final Map<String, Reservation> reservations = new LinkedHashMap<>();
     private final Map<String, List<LedgerEntry>> charges = new LinkedHashMap<>();
     private final Map<String, List<LedgerEntry>> credits = new LinkedHashMap<>();
+    private final Map<String, List<LedgerEntry>> adjustments = new LinkedHashMap<>();
     private final Set<String> admittedReservationIds = new HashSet<>();
     private final Set<String> refusedReservationIds = new HashSet<>();
     private final Map<ByteString, Hold> overlappingHolds = new HashMap<>();
@@ -123,6 +126,12 @@ public final class DomainModel {
             case AttemptRecord attemptRecord -> putAttemptRecord(AttemptRecordKeys.getAttempt(key), attemptRecord);
             case Reservation reservation
             when key.startsWith(Table.RESERVATION.getFirstKey()) -> putReservation(reservation);
+            case LedgerEntry entry
+            when Table.ADJUSTMENT.containsKey(key) ->
+                adjustments
+                        .computeIfAbsent(entry.getReservationId(), _ -> new ArrayList<>())
+                        .add(entry);
+            case LedgerEntry _ when Table.ADJUSTED_CREDIT.containsKey(key) -> {}
             case LedgerEntry entry ->
                 (key.startsWith(Table.CHARGE.getFirstKey()) ? charges : credits)
                         .computeIfAbsent(entry.getReservationId(), _ -> new ArrayList<>())
@@ -291,6 +300,21 @@ public final class DomainModel {
                                 .build());
     }
 
+    private boolean isPresumedUpstream(AttemptRecord attemptRecord, Attempt attempt) {
+        return attemptRecord.hasPresumerIndex()
+                && attemptRecord.getPresumerIndex() < attempt.getDomainsList().indexOf(id);
+    }
+
+    /** Returns whether the figures of {@code previous} are still the present ones, or the last of the earlier ones. */
+    private static boolean isAdjustment(AttemptRecord previous, AttemptRecord attemptRecord) {
+        List<CreditFigures> previousFigures = Adjustments.listFigures(previous);
+        return ReleaseStatuses.isCredited(previous)
+                && ReleaseStatuses.isCredited(attemptRecord)
+                && previous.getHold().equals(attemptRecord.getHold())
+                && (previousFigures.equals(attemptRecord.getEarlierFiguresList())
+                        || previousFigures.equals(Adjustments.listFigures(attemptRecord)));
+    }
+
     /** A credited record only gains disruptions. A termination may turn out to be earlier, or to have ended an unconfirmed attempt. */
     private static boolean keepsDisruptions(List<Disruption> previous, List<Disruption> disruptions) {
         return disruptions.size() >= previous.size()
@@ -315,8 +339,10 @@ public final class DomainModel {
                                 && (attemptRecord.hasReleasedAtS()
                                         || (attemptRecord.getAllocationFreed() && !previous.getAllocationFreed())))
                         || (ReleaseStatuses.awaitsCredit(previous)
-                                && previous.getReleasedAtS() == attemptRecord.getReleasedAtS())
-                        || keepsAmounts(previous, attemptRecord),
+                                && (previous.getReleasedAtS() == attemptRecord.getReleasedAtS()
+                                        || isPresumedUpstream(attemptRecord, attempt)))
+                        || keepsAmounts(previous, attemptRecord)
+                        || (isPresumedUpstream(attemptRecord, attempt) && isAdjustment(previous, attemptRecord)),
                 "%s replaces the tombstone %s with %s",
                 id,
                 previous,
@@ -605,6 +631,22 @@ public final class DomainModel {
 
     public List<LedgerEntry> listCredits(String reservationId) {
         return credits.getOrDefault(reservationId, List.of());
+    }
+
+    /** Returns each credit of {@code reservationId} with the amounts of its adjustments added, and with the billing times of the last. */
+    public List<LedgerEntry> listAdjustedCredits(String reservationId) {
+        return listCredits(reservationId).stream()
+                .map(credit -> {
+                    LedgerEntry sum = credit;
+                    for (LedgerEntry adjustment : adjustments.getOrDefault(reservationId, List.of())) {
+                        sum = adjustment.toBuilder()
+                                .setAmountMicros(sum.getAmountMicros() + adjustment.getAmountMicros())
+                                .setDownstreamMicros(sum.getDownstreamMicros() + adjustment.getDownstreamMicros())
+                                .build();
+                    }
+                    return sum;
+                })
+                .toList();
     }
 
     public Map<String, Reservation> getReservations() {

@@ -31,7 +31,7 @@ final class LedgerChecker {
                     "the price exceeds the limit in %s",
                     reservation);
             if (reservation.getPhase() == Phase.RELEASED) {
-                checkEntries(model, reservation, domain -> domain.listCredits(id), Hop::getCreditMicros);
+                checkEntries(model, reservation, domain -> domain.listAdjustedCredits(id), Hop::getCreditMicros);
             }
             checkAllocations(model, originId, id, reservation);
             if (reservation.getRequest().hasReplaces()) {
@@ -92,7 +92,7 @@ final class LedgerChecker {
     }
 
     /** Requires one entry in each domain of the path and none elsewhere, and that neighbours agree. Returns the sum. */
-    private static long checkEntries(
+    static long checkEntries(
             FederationModel model,
             Reservation reservation,
             Function<DomainModel, List<LedgerEntry>> listEntries,

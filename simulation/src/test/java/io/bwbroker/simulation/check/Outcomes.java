@@ -48,7 +48,8 @@ public final class Outcomes {
                 .clearReleasePending()
                 .clearEffectiveRequest()
                 .clearBackups();
-        outcome.getHopsBuilderList().forEach(hop -> hop.clearCreditMicros().clearReleasedAtS());
+        outcome.getHopsBuilderList()
+                .forEach(hop -> hop.clearCreditMicros().clearCreditPresumed().clearReleasedAtS());
         // It can adopt the extra time of a reservation that has ended.
         outcome.getExtraTimesBuilder()
                 .clearEntries()

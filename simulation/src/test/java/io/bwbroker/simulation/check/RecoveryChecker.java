@@ -343,6 +343,7 @@ public final class RecoveryChecker implements Observer {
         applyRows(Table.ALLOCATION, rows -> history.scanAllocations(0, rows::add), model);
         applyRows(Table.CHARGE, rows -> history.scanCharges(0, rows::add), model);
         loadTable(store, Table.CREDIT, LedgerEntry.parser(), model);
+        loadTable(store, Table.ADJUSTMENT, LedgerEntry.parser(), model);
         loadTable(store, Table.RESERVATION, Reservation.parser(), model);
     }
 

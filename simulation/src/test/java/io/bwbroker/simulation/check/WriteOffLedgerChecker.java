@@ -62,7 +62,7 @@ record WriteOffLedgerChecker(FederationModel model, String deadId) {
 
     /**
      * Checks the reservations of {@code origin} after the return of the dead domain. Each that has ended is freed and credited wherever it
-     * was charged, and each that is booked is so in every domain.
+     * was charged, each that is booked is so in every domain, and all ledgers agree with the origin.
      */
     void checkReturn(DomainModel origin) {
         origin.getReservations().forEach((id, reservation) -> {
@@ -91,26 +91,29 @@ record WriteOffLedgerChecker(FederationModel model, String deadId) {
                                     == 0,
                     "the customer pays for %s",
                     reservation);
+            if (reservation.getNeverConfirmed()) {
+                model.getDomains()
+                        .forEach(domain -> verify(
+                                sumNetMicros(domain, id, LedgerEntry::getAmountMicros) == 0
+                                        && sumNetMicros(domain, id, LedgerEntry::getDownstreamMicros) == 0,
+                                "after the return, %s has charges=%s and credits=%s for %s",
+                                domain.getId(),
+                                domain.listCharges(id),
+                                domain.listAdjustedCredits(id),
+                                reservation));
+            } else if (reservation.getPhase() == Reservation.Phase.RELEASED) {
+                LedgerChecker.checkEntries(
+                        model, reservation, domain -> domain.listAdjustedCredits(id), Hop::getCreditMicros);
+            }
         });
     }
 
-    /** The two sides differ if only one knows that the release has crossed (dead-19), or if each has ended a running attempt (dead-10). */
+    /** Until the return, the two sides differ if the release has crossed the dead domain, or if each has ended a running attempt. */
     private boolean isCreditedAlike(ByteString attemptKey, List<String> path, int deadIndex) {
         AttemptRecord before = model.getDomain(path.get(deadIndex - 1)).findAttemptRecord(attemptKey);
         AttemptRecord beyond = model.getDomain(path.get(deadIndex + 1)).findAttemptRecord(attemptKey);
         return (before != null && before.hasHold() && !ReleaseStatuses.isPresumed(before))
-                || (before != null && hasPresumedTheTiers(before, path.subList(deadIndex + 1, path.size())))
                 || (isWrittenOffWhole(before) && isWrittenOffWhole(beyond));
-    }
-
-    /** A domain that has received the release over 60 s late before the write-off has taken its own time. */
-    private boolean hasPresumedTheTiers(AttemptRecord before, List<String> beyondIds) {
-        return before.hasHold()
-                && before.getDisruptionsCount() == 0
-                && beyondIds.stream()
-                        .map(id -> model.getDomain(id)
-                                .findAttemptRecord(before.getHold().getAttempt()))
-                        .allMatch(beyond -> beyond.getReleasedAtS() == before.getReleasedAtS());
     }
 
     private boolean isWrittenOffWhole(AttemptRecord attemptRecord) {
@@ -127,6 +130,6 @@ record WriteOffLedgerChecker(FederationModel model, String deadId) {
 
     private static long sumNetMicros(DomainModel domain, String id, ToLongFunction<LedgerEntry> getMicros) {
         return domain.listCharges(id).stream().mapToLong(getMicros).sum()
-                - domain.listCredits(id).stream().mapToLong(getMicros).sum();
+                - domain.listAdjustedCredits(id).stream().mapToLong(getMicros).sum();
     }
 }

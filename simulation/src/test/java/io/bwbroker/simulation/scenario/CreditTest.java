@@ -404,7 +404,7 @@ class CreditTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void originCreditsWhatCarriersKeepOfAWrittenOffGroup(boolean restoresOrigin) {
+    void carriersReturnWhatTheyHaveKeptOfAWrittenOffGroup(boolean restoresOrigin) {
         scenario.reserve(
                 "old",
                 scenario.createRequest(-600).setDestination("d0-destination").clearPath());
@@ -414,6 +414,7 @@ class CreditTest {
         base.stop("d0");
         base.runForMs(30_000);
         scenario.writeOff("d1", "d0");
+        assertThat(scenario.getNetMicros("d1", "feed")).isPositive();
         scenario.restart("d0");
         deliverAllSignals();
 
@@ -425,11 +426,9 @@ class CreditTest {
 
         Reservation feed = scenario.getReservation("feed");
         assertThat(feed.getNeverConfirmed()).isTrue();
-        assertThat(scenario.getNetMicros("d1", "feed")).isPositive();
-        assertThat(CHAIN.stream()
-                        .mapToLong(domainId -> scenario.getNetMicros(domainId, "feed"))
-                        .sum())
-                .isZero();
+        assertThat(CHAIN)
+                .allSatisfy(domainId ->
+                        assertThat(scenario.getNetMicros(domainId, "feed")).isZero());
         assertThat(feed.getHopsList().stream().mapToLong(Hop::getCreditMicros).sum())
                 .isEqualTo(feed.getTotalMicros());
     }

@@ -21,6 +21,7 @@ import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.GroupStatus;
+import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Reservation;
@@ -734,12 +735,12 @@ class DepositTest {
         chain.base.finish();
     }
 
-    /** A backup during the release has it without the report that it has crossed d1. */
+    /** The feed is running, so a second write-off would credit less. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void releaseThatHasCrossedAWrittenOffCarrierKeepsItsCreditAfterARestore(boolean isBackupDuringRelease) {
         WriteOffScenario chain = new WriteOffScenario();
-        chain.reserve("feed", chain.createRequest(600));
+        chain.reserve("feed", chain.createRequest(0));
         if (isBackupDuringRelease) {
             chain.base.dropSignals("d0", "d1", Signal.Type.RELEASE);
             chain.startRelease("feed");
@@ -752,7 +753,7 @@ class DepositTest {
         chain.restart("d0");
         chain.writeOff("d0", "d1");
 
-        assertThat(expected.getHopsList()).allMatch(hop -> hop.getCreditMicros() == 0);
+        assertThat(expected.getHopsList()).extracting(Hop::getCreditPresumed).containsExactly(false, true, true, true);
         assertThat(chain.getReservation("feed")).isEqualTo(expected);
         assertThat(Deposits.isDeposited(expected)).isTrue();
     }
@@ -761,10 +762,10 @@ class DepositTest {
     @Test
     void repeatedWriteOffKeepsTheCreditOfItsDeposit() {
         WriteOffScenario chain = new WriteOffScenario();
-        chain.reserve("feed", chain.createRequest(600));
+        chain.reserve("feed", chain.createRequest(0));
         Snapshot backup = chain.base.createSnapshot("d0");
         writeOffDuringRelease(chain, "d0", "d1");
-        assertThat(chain.getReservation("feed").getHopsList()).allMatch(hop -> hop.getCreditMicros() == 0);
+        List<Hop> expectedHops = chain.getReservation("feed").getHopsList();
         chain.base.runForMs(4_000);
 
         chain.base.stop("t");
@@ -778,10 +779,9 @@ class DepositTest {
                 .getValue();
         chain.writeOff("d0", "d1");
 
-        assertThat(chain.getReservation("feed").getHopsList()).allMatch(hop -> hop.getCreditMicros() == 0);
+        assertThat(chain.getReservation("feed").getHopsList()).isEqualTo(expectedHops);
     }
 
-    /** The credit of a crossed release has no disruption that would show the write-off. */
     @Test
     void restoredTransitDomainRepeatsACrossedRelease() {
         WriteOffScenario chain = new WriteOffScenario(FederationSpec.createChain(5, 3, RollbackScenario.CAPACITY_MBPS));
@@ -790,7 +790,6 @@ class DepositTest {
         Snapshot backup = chain.base.createSnapshot("d1");
         writeOffDuringRelease(chain, "d1", "d2");
         assertThat(chain.getReservation("feed").getPhase()).isEqualTo(Phase.RELEASED);
-        assertThat(chain.getReservation("feed").getDisruptionsList()).isEmpty();
 
         chain.base.restore("d1", backup);
         chain.restart("d1");
@@ -799,6 +798,9 @@ class DepositTest {
         chain.base.finish();
 
         assertThat(chain.listCredits("d2", "feed")).hasSize(1);
+        assertThat(chain.getReservation("feed").getHopsList())
+                .allSatisfy(hop -> assertThat(chain.getNetMicros(hop.getDomain(), "feed"))
+                        .isEqualTo(hop.getChargeMicros() - hop.getCreditMicros()));
     }
 
     /** d2 credits from a later time, and d1 reports that when it returns. */

@@ -155,10 +155,19 @@ final class WriteOffScenario {
         return entries;
     }
 
-    /** Returns the domain's own charges less its credits. */
+    List<LedgerEntry> listAdjustments(String domainId, String requestId) {
+        List<LedgerEntry> entries = new ArrayList<>();
+        getHistory(domainId)
+                .scanAdjustments(0, entry -> !entry.getReservationId().endsWith("/" + requestId) || entries.add(entry));
+        return entries;
+    }
+
+    /** Returns the domain's own charges less its credits and their adjustments. */
     long getNetMicros(String domainId, String... requestIds) {
         return Stream.of(requestIds)
-                .mapToLong(id -> sumAmounts(listCharges(domainId, id)) - sumAmounts(listCredits(domainId, id)))
+                .mapToLong(id -> sumAmounts(listCharges(domainId, id))
+                        - sumAmounts(listCredits(domainId, id))
+                        - sumAmounts(listAdjustments(domainId, id)))
                 .sum();
     }
 

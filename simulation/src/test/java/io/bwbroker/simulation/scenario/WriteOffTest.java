@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.ImmutableMap;
 import io.bwbroker.core.api.Reply;
-import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.LedgerEntry;
@@ -341,55 +340,6 @@ class WriteOffTest {
         scenario.writeOff("d2", "d1");
 
         assertThat(scenario.getNetMicros("d3", "feed")).isGreaterThan(scenario.computeUsageMicros("d3", 600));
-    }
-
-    /** The last domain has credited by its tiers, or has yet to receive the release. */
-    @ParameterizedTest
-    @CsvSource({"d3, d2, RELEASED, false", "d2, d3, RELEASE, false", "d3, d2, RELEASED, true", "d2, d3, RELEASE, true"})
-    void releaseThatHasCrossedTheDeadCarrierIsCreditedByTheTiers(
-            String from, String to, Signal.Type droppedType, boolean changesLeaders) {
-        scenario.reserve("feed", scenario.createRequest(600));
-        base.dropSignals(from, to, droppedType);
-        scenario.startRelease("feed");
-        base.stop("d1");
-        if (changesLeaders) {
-            List.of("d0", "d2").forEach(id -> base.getGroup(id).electLeader(0));
-            base.runForMs(1_000);
-        }
-
-        scenario.writeOff("d0", "d1");
-        scenario.writeOff("d2", "d1");
-        base.deliverAllSignals();
-        base.runForMs(5_000);
-
-        assertCreditsEqualLedgers("feed", List.of("d0", "d2", "d3"));
-        base.runForMs(120_000);
-        scenario.restart("d1");
-        assertCreditsEqualLedgers("feed", CHAIN);
-        assertThat(Reservations.sumCreditsMicros(scenario.getReservation("feed")))
-                .isZero();
-    }
-
-    @Test
-    void releaseThatHasCrossedTheDeadCarrierKeepsItsTime() {
-        FederationSpec spec = WriteOffScenario.createSpec();
-        CHAIN.forEach(id -> spec.editTerms(id).clearRefundTiers());
-        WriteOffScenario refunding = new WriteOffScenario(spec);
-        refunding.reserve("feed", refunding.createRequest(-600));
-        refunding.base.dropSignals("d2", "d3", Signal.Type.RELEASE);
-        refunding.startRelease("feed");
-        refunding.base.stop("d1");
-        refunding.base.runForMs(120_000);
-        refunding.base.deliverAllSignals();
-
-        refunding.writeOff("d0", "d1");
-        refunding.writeOff("d2", "d1");
-
-        Reservation feed = refunding.getReservation("feed");
-        assertThat(refunding.listCredits("d3", "feed"))
-                .singleElement()
-                .returns(feed.getHops(3).getCreditMicros(), LedgerEntry::getAmountMicros)
-                .returns(feed.getAttempt(), LedgerEntry::getDisruptedAttempt);
     }
 
     @Test

@@ -83,7 +83,7 @@ final class ReconcileReport {
             case "late_charge" -> "commits long after their billing time, as after an outage or a restore";
             case "late_release" -> "releases that it has dated later than it was asked to, as after an outage";
             case "claimed_disruption" ->
-                "credits beyond the refund tiers, for disruptions or replacements that it has reported or relayed";
+                "credits beyond the refund tiers, for disruptions, replacements or presumed credits that it has reported or relayed";
             default -> type;
         };
         output.println(Formats.escapeControlCharacters(finding.path("reporter").asText() + " reports of "
@@ -107,7 +107,8 @@ final class ReconcileReport {
     private static String formatClaim(JsonNode reservation) {
         JsonNode disruption = reservation.get("disruption");
         if (disruption == null) {
-            return "replacement from " + reservation.path("delay_s").asLong() + " s before the release";
+            long delayS = reservation.path("delay_s").asLong();
+            return delayS == 0 ? "presumed credit" : "replacement from " + delayS + " s before the release";
         }
         return disruption.path("domain").asText() + ": "
                 + (disruption.has("link")

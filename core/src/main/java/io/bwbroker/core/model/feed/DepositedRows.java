@@ -57,7 +57,6 @@ public final class DepositedRows {
                 .setReplacedBy(rebuilt.getReplacedBy())
                 .setReplacementReported(rebuilt.getReplacementReported())
                 .setNeverConfirmed(rebuilt.getNeverConfirmed())
-                .setTiersPresumed(rebuilt.getTiersPresumed() || deposited.getTiersPresumed())
                 .clearGroupRelease();
         if (Reservations.isUnreleased(deposited)) {
             copyFinalLists(rebuilt, row);

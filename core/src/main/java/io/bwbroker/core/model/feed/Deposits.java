@@ -6,6 +6,7 @@ import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.DepositedRow;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Reservation;
 import java.util.Objects;
 
@@ -30,7 +31,7 @@ public final class Deposits {
     /** Returns whether an answer with {@code reservation} depends on a deposit. No receipt has the earlier refusals, or a release that a write-off has completed. */
     public static boolean isDeposited(Reservation reservation) {
         return isDepositedWithOutcome(reservation)
-                || reservation.getTiersPresumed()
+                || reservation.getHopsList().stream().anyMatch(Hop::getCreditPresumed)
                 || (hasOutcome(reservation) && reservation.getEarlierRefusalsCount() > 0)
                 || (reservation.getPhase() == Reservation.Phase.RELEASED
                         && reservation.getDisruptionsList().stream().anyMatch(Disruptions::isWriteOff));

@@ -16,7 +16,6 @@ import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -174,11 +173,8 @@ public final class Disruptions {
         if (disruptions.size() <= MAX_COUNT) {
             return signal.addAllDisruptions(disruptions);
         }
-        List<Disruption> sorted = disruptions.stream()
-                .sorted(Comparator.comparing(disruption -> !isTermination(disruption)))
-                .toList();
-        return signal.addAllDisruptions(sorted.subList(0, MAX_COUNT))
-                .addAllFurtherDisruptions(sorted.subList(MAX_COUNT, sorted.size()));
+        return signal.addAllDisruptions(disruptions.subList(0, MAX_COUNT))
+                .addAllFurtherDisruptions(disruptions.subList(MAX_COUNT, disruptions.size()));
     }
 
     /** Returns whether {@code refusal} is the tombstone of a written-off hold. */

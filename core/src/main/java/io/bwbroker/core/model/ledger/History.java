@@ -65,6 +65,26 @@ public record History(KeyValueView view) {
         scanAfter(Table.CREDIT, afterSeq, LedgerEntry.parser(), visitor);
     }
 
+    public void scanAdjustments(long afterSeq, Predicate<LedgerEntry> visitor) {
+        scanAfter(Table.ADJUSTMENT, afterSeq, LedgerEntry.parser(), visitor);
+    }
+
+    public boolean hasAdjustments() {
+        return view.get(Table.ADJUSTMENT.createKey(1), LedgerEntry.parser()) != null;
+    }
+
+    /** Returns {@code credit} with the sum of its adjustments, and with the billing times of the last one. */
+    public LedgerEntry applyAdjustments(LedgerEntry credit) {
+        LedgerEntry adjusted =
+                view.get(Table.ADJUSTED_CREDIT.createKey(credit.getReservationIdBytes()), LedgerEntry.parser());
+        // After a loss of data, one reservation ID can have the credits of two paths.
+        return adjusted != null
+                        && adjusted.getPayer().equals(credit.getPayer())
+                        && adjusted.getDownstreamDomain().equals(credit.getDownstreamDomain())
+                ? adjusted.toBuilder().setSeq(credit.getSeq()).build()
+                : credit;
+    }
+
     public void scanConfigChanges(long afterSeq, Predicate<ConfigChangeEntry> visitor) {
         scanAfter(Table.CONFIG_CHANGE, afterSeq, ConfigChangeEntry.parser(), visitor);
     }

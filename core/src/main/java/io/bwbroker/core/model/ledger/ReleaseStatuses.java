@@ -64,7 +64,12 @@ public final class ReleaseStatuses {
         return changeStatus(record, PRESUMED, DEFERRED, PENDING);
     }
 
-    /** The downstream neighbour has answered after all. */
+    /** An adjustment has changed the figures of the downstream domains. */
+    public static AttemptRecord.Builder renewPresumption(AttemptRecord record) {
+        return changeStatus(record, PRESUMED, PRESUMED, SETTLED);
+    }
+
+    /** The downstream neighbour has adopted the presumed figures, or never will. */
     public static AttemptRecord.Builder endPresumption(AttemptRecord record) {
         return changeStatus(record, SETTLED, PRESUMED);
     }

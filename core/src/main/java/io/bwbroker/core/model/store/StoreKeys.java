@@ -35,6 +35,10 @@ public final class StoreKeys {
         PRESUMED_RELEASE('L'),
         /** {@code FeedTreeNode} by customer, root and request ID. */
         FEED_TREE('S'),
+        /** {@code LedgerEntry} by seq. */
+        ADJUSTMENT('T'),
+        /** The {@code LedgerEntry} of a credit plus its adjustments, by reservation ID, if it has one. */
+        ADJUSTED_CREDIT('V'),
         /** {@code Allocation} by end time and hold seq, until it is released. */
         ALLOCATION('a'),
         /** {@code LedgerEntry} by seq. */

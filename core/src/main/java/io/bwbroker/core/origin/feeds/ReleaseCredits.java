@@ -88,7 +88,9 @@ public final class ReleaseCredits {
         List<Long> timesS = Billing.listReleaseTimesS(attemptRecord);
         for (int i = 0; i < refundsMicros.length; i++) {
             Hop.Builder hop = credited.getHopsBuilder(i);
-            hop.setCreditMicros(refundsMicros[i]).clearReleasedAtS();
+            hop.setCreditMicros(refundsMicros[i])
+                    .setCreditPresumed(attemptRecord.hasPresumerIndex() && i > attemptRecord.getPresumerIndex())
+                    .clearReleasedAtS();
             if (timesS.get(i) != attemptRecord.getReleasedAtS()) {
                 hop.setReleasedAtS(timesS.get(i));
             }

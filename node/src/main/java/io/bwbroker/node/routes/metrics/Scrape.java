@@ -134,6 +134,9 @@ public final class Scrape {
         exposition.addCounters("charges", "Charge records of the domain.").addSample(recordCounts.getChargeCount());
         exposition.addCounters("credits", "Credit records of the domain.").addSample(recordCounts.getCreditCount());
         exposition
+                .addCounters("adjustments", "Adjustments of the domain's credits.")
+                .addSample(recordCounts.getAdjustmentCount());
+        exposition
                 .addGauges(
                         "domain_suspended", "Whether the domain admits nothing, because it has or may have lost data.")
                 .addFlag(recoveryState != RecoveryReport.State.SERVING);
