@@ -12,22 +12,22 @@ public final class LedgerTimes {
 
     /** Each line has the kind of record, the domain, the reservation's ID and the time in milliseconds. */
     public static void main(String[] backupFiles) throws IOException {
-        try (PrintWriter output = new PrintWriter(System.out, false, StandardCharsets.UTF_8)) {
-            for (String file : backupFiles) {
-                try (Backup backup = Backup.open(Path.of(file))) {
-                    String format = "%s " + backup.getHeader().domain() + " %s %d%n";
-                    backup.readHistory(history -> {
-                        history.scanDecisions(0, decision -> {
-                            output.printf(format, "decision", decision.getReservationId(), decision.getTimeMs());
-                            return true;
-                        });
-                        history.scanCharges(0, charge -> {
-                            output.printf(format, "charge", charge.getReservationId(), charge.getTimeMs());
-                            return true;
-                        });
+        PrintWriter output = new PrintWriter(System.out, false, StandardCharsets.UTF_8);
+        for (String file : backupFiles) {
+            try (Backup backup = Backup.open(Path.of(file))) {
+                String format = "%s " + backup.getHeader().domain() + " %s %d%n";
+                backup.readHistory(history -> {
+                    history.scanDecisions(0, decision -> {
+                        output.printf(format, "decision", decision.getReservationId(), decision.getTimeMs());
+                        return true;
                     });
-                }
+                    history.scanCharges(0, charge -> {
+                        output.printf(format, "charge", charge.getReservationId(), charge.getTimeMs());
+                        return true;
+                    });
+                });
             }
         }
+        output.flush();
     }
 }
