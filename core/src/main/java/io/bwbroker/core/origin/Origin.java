@@ -53,7 +53,6 @@ public final class Origin implements OriginListener, Releases.Resumption {
     private final DomainState state;
     private final LeaderLog log;
     private final StoreReader reader;
-    private final Scheduler scheduler;
     private final BrokerEnvironment environment;
     private final Participant participant;
     private final Feeds feeds;
@@ -88,7 +87,6 @@ public final class Origin implements OriginListener, Releases.Resumption {
         this.state = state;
         this.log = log;
         this.reader = reader;
-        this.scheduler = scheduler;
         this.clockGuard = clockGuard;
         this.environment = environment;
         participant = new Participant(
@@ -101,7 +99,7 @@ public final class Origin implements OriginListener, Releases.Resumption {
         attempts = new Attempts(state.getDomainId(), scheduler, participant);
         negotiations =
                 new Negotiations(state, log, scheduler, environment, participant, feeds, resolver, sequences, attempts);
-        releases = new Releases(log, scheduler, participant, feeds, attempts, this);
+        releases = new Releases(log, scheduler, participant, feeds, flowControl, attempts, this);
         pendingReleases = new PendingReleases(log, scheduler, feeds, releases);
         transactions = new Transactions(
                 state,

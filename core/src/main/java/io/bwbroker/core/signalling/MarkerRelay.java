@@ -3,6 +3,7 @@ package io.bwbroker.core.signalling;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.names.Identifiers;
+import io.bwbroker.core.state.AnnouncedWaits;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.NeighbourBudget;
 import io.bwbroker.core.state.PathMonitor;
@@ -26,6 +27,7 @@ final class MarkerRelay implements PathMonitor.Transport {
     private final FeatureLevels featureLevels;
     private final SignalPrefetcher prefetcher;
     private final PathMonitor monitor;
+    private final AnnouncedWaits announcedWaits;
     private final NeighbourBudget budget = new NeighbourBudget(NeighbourBudget.MAX_SIGNAL_BYTES);
 
     MarkerRelay(
@@ -35,7 +37,8 @@ final class MarkerRelay implements PathMonitor.Transport {
             SignalSender sender,
             FeatureLevels featureLevels,
             SignalPrefetcher prefetcher,
-            PathMonitor monitor) {
+            PathMonitor monitor,
+            AnnouncedWaits announcedWaits) {
         this.domainId = domainId;
         this.log = log;
         this.environment = environment;
@@ -43,6 +46,7 @@ final class MarkerRelay implements PathMonitor.Transport {
         this.featureLevels = featureLevels;
         this.prefetcher = prefetcher;
         this.monitor = monitor;
+        this.announcedWaits = announcedWaits;
     }
 
     @Override
@@ -52,12 +56,17 @@ final class MarkerRelay implements PathMonitor.Transport {
 
     @Override
     public void sendMarker(List<String> path, long sentMs) {
-        PathMarker marker = PathMarker.newBuilder()
-                .addDomains(domainId)
-                .addAllDomains(path)
-                .setSentMs(sentMs)
-                .build();
+        PathMarker marker = createMarker(path).setSentMs(sentMs).build();
         log.runWhenAllDurable(() -> sendToNeighbour(path.getFirst(), marker));
+    }
+
+    void announceWaitingReleases(List<String> path) {
+        sendToNeighbour(
+                path.getFirst(), createMarker(path).setReleasesWaiting(true).build());
+    }
+
+    private PathMarker.Builder createMarker(List<String> path) {
+        return PathMarker.newBuilder().addDomains(domainId).addAllDomains(path);
     }
 
     /** Drops {@code marker} if too many of {@code neighbourId} are waiting. Its sender repeats it. */
@@ -71,6 +80,13 @@ final class MarkerRelay implements PathMonitor.Transport {
                 || domains.size() > Limits.MAX_PATH_DOMAINS
                 || !domains.stream().allMatch(Identifiers::isValidName)) {
             sender.logRejection(null, "a marker from " + neighbourId + ": the sender is not at that index of its path");
+            return;
+        }
+        if (marker.getReleasesWaiting() && !marker.getReturning()) {
+            announcedWaits.recordAnnouncement(neighbourId);
+            if (index + 1 < domains.size()) {
+                sendToNeighbour(domains.get(index + 1), marker);
+            }
             return;
         }
         long byteCount = (long) BYTES_PER_DOMAIN * domains.size();
@@ -88,13 +104,18 @@ final class MarkerRelay implements PathMonitor.Transport {
             sendToNeighbour(domains.get(index + 1), marker);
         } else if (index == 0) {
             onRelayed.run();
-            monitor.onMarkerReturned(domains.subList(1, domains.size()), marker.getSentMs());
+            monitor.onMarkerReturned(domains.subList(1, domains.size()), marker.getSentMs(), marker.getReachedEnd());
         } else {
             log.runWhenAllDurable(() -> {
                 onRelayed.run();
                 sendToNeighbour(
                         domains.get(index - 1),
-                        marker.toBuilder().setReturning(true).build());
+                        marker.getReturning()
+                                ? marker
+                                : marker.toBuilder()
+                                        .setReturning(true)
+                                        .setReachedEnd(index + 1 == domains.size())
+                                        .build());
             });
         }
     }

@@ -121,7 +121,15 @@ public final class Participant implements NeighbourListener {
         stalls = new StallMonitor(participations, sender, scheduler, environment);
         prefetcher = new SignalPrefetcher(reader);
         PathMonitor pathMonitor = scheduler.getOutbox().getPathMonitor();
-        markers = new MarkerRelay(domainId, log, environment, sender, featureLevels, prefetcher, pathMonitor);
+        markers = new MarkerRelay(
+                domainId,
+                log,
+                environment,
+                sender,
+                featureLevels,
+                prefetcher,
+                pathMonitor,
+                clockGuard.getAnnouncedWaits());
         pathMonitor.setTransport(markers);
         for (LoggedHold hold : state.getHolds().getLoggedHolds()) {
             LocalAttempt local =
@@ -176,7 +184,22 @@ public final class Participant implements NeighbourListener {
 
     /** Starts or repeats the release of the {@code RELEASING} reservation in {@code record}, which becomes the release record. */
     public void release(LocalAttempt local, LogRecord.Builder record) {
-        Reservation releasing = record.getReservation();
+        releases.onRelease(local, createRelease(record.getReservation()), record);
+        holds.scheduleQueueCheck();
+    }
+
+    /** As {@link #release}, in this domain alone. The signal waits for a later call of that. */
+    public void recordRelease(LocalAttempt local, LogRecord.Builder record) {
+        releases.recordRelease(local, createRelease(record.getReservation()), record);
+        holds.scheduleQueueCheck();
+    }
+
+    /** Tells the domains of {@code path} that releases wait for it here. */
+    public void announceWaitingReleases(List<String> path) {
+        markers.announceWaitingReleases(path);
+    }
+
+    private Signal createRelease(Reservation releasing) {
         Signal.Builder signal = Disruptions.addDisruptions(Signal.newBuilder(), releasing.getDisruptionsList())
                 .setReleasedAtS(releasing.getReleasedAtS());
         Reservation replacement = releasing.getReplacedBy().isEmpty()
@@ -190,8 +213,7 @@ public final class Participant implements NeighbourListener {
                         || !replacement.getAttempt().isEmpty())) {
             signal.setReplacementAttempt(replacement.getAttempt());
         }
-        releases.onRelease(local, signal.build(), record);
-        holds.scheduleQueueCheck();
+        return signal.build();
     }
 
     /** Releases the attempt in this domain and downstream, without a word from upstream. */

@@ -44,8 +44,8 @@ final class Participation {
     /** When the participation began, or last forwarded {@code COMMIT}. */
     long lastActivityMs;
 
-    /** Until then the age of the hold is explained by a slow path. */
-    long delayedUntilMs;
+    /** Until then the age of the hold is no evidence that it has stalled. */
+    long explainedUntilMs;
 
     boolean inquiring;
     boolean stallReported;

@@ -66,7 +66,7 @@ final class ParticipationTable {
                 .toList();
     }
 
-    /** Returns the holds that have been unresolved for a whole deadline, although their paths are not slow. It visits no younger participation. */
+    /** Returns the holds that have been unresolved for a whole deadline, unless {@link StallMonitor} explains that. It visits no younger participation. */
     Stream<Participation> streamStalled() {
         return participationsByKey.values().stream().takeWhile(this::isOld).filter(this::hasStalled);
     }
@@ -80,7 +80,7 @@ final class ParticipationTable {
     private boolean hasStalled(Participation participation) {
         return participation.isHolding()
                 && isOld(participation)
-                && scheduler.getMonotonicMs() >= participation.delayedUntilMs;
+                && scheduler.getMonotonicMs() >= participation.explainedUntilMs;
     }
 
     private boolean isOld(Participation participation) {

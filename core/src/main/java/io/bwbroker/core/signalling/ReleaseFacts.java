@@ -22,7 +22,7 @@ record ReleaseFacts(DomainState state, LeaderLog log, ClockGuard clockGuard, Bro
     /** The time of a write-off is in the upstream ledgers, so no delay changes it. A reconciliation reports the claimed disruption. */
     long selectReleaseTimeS(LocalAttempt local, Hold hold, Signal signal) {
         long claimedS = signal.getReleasedAtS();
-        long boundedS = clockGuard.boundEventTimeS(claimedS);
+        long boundedS = clockGuard.boundReleaseTimeS(local.getUpstreamDomain(), claimedS);
         boolean fixed = signal.getDisruptionsList().stream().anyMatch(Disruptions::isWriteOff)
                 && (claimedS >= local.getEndS()
                         || claimsCrossedRelease(local, signal)

@@ -3,15 +3,20 @@ package io.bwbroker.core.signalling;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.PathMonitor;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.Signal;
+import java.util.List;
 
 /** Rule 2: sends {@code INQUIRE} for the holds that get no decision. It also ends participations that get no {@code COMMITTED}. */
 final class StallMonitor {
     /** Longer than the setup deadline, by which a reachable origin has resolved every hold. */
     private static final long STALL_REPORT_DELAY_MS = 5000;
+
+    /** An origin that can be reached resolves its holds, but a group keeps them until its last member is held. */
+    private static final long MAX_CONNECTED_AGE_MS = ClockGuard.MAX_SIGNAL_DELAY_S * 1000;
 
     private final class Inquiry extends Outbox.AttemptEntry {
         private final Participation participation;
@@ -102,8 +107,8 @@ final class StallMonitor {
         LocalAttempt local = participation.local;
         long ageMs = nowMs - participation.startMs;
         // Only so early that the measurement is complete when the hold would count as stalled.
-        if (ageMs >= Limits.DEADLINE_MS / 2 && isOnSlowPath(local)) {
-            participation.delayedUntilMs = nowMs + PathMonitor.SLOW_ROUND_TRIP_MS;
+        if (ageMs >= Limits.DEADLINE_MS / 2) {
+            checkPaths(participation, ageMs, nowMs);
         }
         if (local.isOrigin()) {
             return;
@@ -121,8 +126,15 @@ final class StallMonitor {
         }
     }
 
-    private boolean isOnSlowPath(LocalAttempt local) {
+    /** An old hold has stalled only if a session on its path is down, or after a minute on a path that is not slow. */
+    private void checkPaths(Participation participation, long ageMs, long nowMs) {
         PathMonitor monitor = outbox.getPathMonitor();
-        return monitor.isSlow(local.listUpstreamDomains()) || monitor.isSlow(local.listDownstreamDomains());
+        List<String> upstream = participation.local.listUpstreamDomains();
+        List<String> downstream = participation.local.listDownstreamDomains();
+        boolean slow = monitor.isSlow(upstream) || monitor.isSlow(downstream);
+        if (slow
+                || (ageMs < MAX_CONNECTED_AGE_MS && monitor.isConnected(upstream) && monitor.isConnected(downstream))) {
+            participation.explainedUntilMs = nowMs + PathMonitor.SLOW_ROUND_TRIP_MS;
+        }
     }
 }

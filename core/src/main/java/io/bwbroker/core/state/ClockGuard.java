@@ -28,6 +28,7 @@ public final class ClockGuard {
     private final Scheduler scheduler;
     private final BrokerEnvironment environment;
     private final BrokerOptions options;
+    private final AnnouncedWaits announcedWaits;
     /** The verified Unix time minus the monotonic time. */
     private long offsetMs;
 
@@ -47,6 +48,11 @@ public final class ClockGuard {
         this.scheduler = scheduler;
         this.environment = environment;
         this.options = options;
+        this.announcedWaits = new AnnouncedWaits(scheduler);
+    }
+
+    public AnnouncedWaits getAnnouncedWaits() {
+        return announcedWaits;
     }
 
     /** Called once, when the state is bootstrapped. */
@@ -89,10 +95,19 @@ public final class ClockGuard {
 
     /** Returns {@code claimedS} if it may be the present, by the clocks or by elapsed time, and else the domain's time. */
     public long boundEventTimeS(long claimedS) {
+        return boundTimeS(claimedS, MAX_SIGNAL_DELAY_S);
+    }
+
+    /** As {@link #boundEventTimeS}, for a release that may have waited upstream of {@code neighbourId}. */
+    public long boundReleaseTimeS(String neighbourId, long claimedS) {
+        return boundTimeS(claimedS, MAX_SIGNAL_DELAY_S + announcedWaits.getWaitS(neighbourId));
+    }
+
+    private long boundTimeS(long claimedS, long maxDelayS) {
         long timeS = environment.getDomainTimeMs() / 1000;
         long verifiedS = getVerifiedMs() / 1000;
         long otherS = Math.abs(timeS - verifiedS) <= MAX_SKEW_S ? timeS : verifiedS;
-        boolean plausible = claimedS >= Math.min(timeS, otherS) - MAX_SIGNAL_DELAY_S
+        boolean plausible = claimedS >= Math.min(timeS, otherS) - maxDelayS
                 && claimedS <= Math.max(timeS, otherS) + MAX_SIGNAL_DELAY_S;
         return plausible ? claimedS : timeS;
     }

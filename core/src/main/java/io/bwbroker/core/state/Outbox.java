@@ -27,7 +27,7 @@ public final class Outbox {
     private static final int PROBES_PER_SILENT_PATH = 8;
     /** For each path and second, of the signals that a marker has overtaken again. Most of those wait for something else. */
     private static final int MAX_REPETITION_RATE = 32;
-    /** For each path and second, of the signals that are a deadline old although no marker has overtaken them. */
+    /** For each neighbour and second, of the signals that are a deadline old on paths whose markers do not return. */
     private static final int BACKSTOP_RATE = 1;
 
     /** One signal that awaits its answer. */
@@ -301,7 +301,7 @@ public final class Outbox {
         boolean drained = pathMonitor.hasDrained(signalPath, entry.lastSendMs);
         if (!drained) {
             dueEntriesByPath.computeIfAbsent(signalPath, _ -> new ArrayList<>()).add(entry);
-            if (idleMs < Limits.DEADLINE_MS) {
+            if (idleMs < Limits.DEADLINE_MS || !pathMonitor.isMarkerOverdue(signalPath)) {
                 return;
             }
         }
@@ -317,7 +317,7 @@ public final class Outbox {
     private boolean mayRepeat(Entry entry, boolean drained, long nowMs) {
         return drained
                 ? !entry.repeated || repetitionLimit.tryAcquire(entry.getSignalPath(), nowMs)
-                : backstopLimit.tryAcquire(entry.getSignalPath(), nowMs);
+                : backstopLimit.tryAcquire(List.of(entry.getNeighbourId()), nowMs);
     }
 
     private void handleTimeout(Entry entry) {

@@ -12,8 +12,14 @@ import java.util.function.Consumer;
  * markers are sent only on demand, at a rate that is independent of its backlog. See journal/decisions/path-markers.md.
  */
 public final class PathMonitor {
-    /** A path is slow while a marker takes this long. It is also the longest interval between two markers that are in demand. */
+    /** A path is slow while a marker takes this long. */
     public static final long SLOW_ROUND_TRIP_MS = 1000;
+
+    /** With the wait for the first marker, that is within the timeout of a call. */
+    private static final long MARKER_TIMEOUT_MS = 3500;
+
+    /** A lost marker must be replaced well within the 10 s of the third promise, however slow the path has been. */
+    private static final long MAX_MARKER_INTERVAL_MS = 4000;
 
     private static final long IDLE_TIMEOUT_MS = 2 * Limits.DEADLINE_MS;
 
@@ -30,14 +36,23 @@ public final class PathMonitor {
         long sentMs = Long.MIN_VALUE / 2;
         /** The send time of the latest marker that has returned. */
         long drainedMs = sentMs;
+        /** An earlier time is that of another leader's marker. */
+        long firstSentMs = Long.MAX_VALUE;
         /** Since when a marker has been outstanding without an answer. */
         long waitStartMs;
 
         long roundTripMs;
         long queryMs;
+        boolean reachedEnd;
 
         boolean isAwaitingMarker() {
             return drainedMs < sentMs;
+        }
+
+        /** Markers are work too, so they become rarer while none returns, and on a slow path follow each other by a round trip. */
+        boolean isMarkerDue(long minIntervalMs, long nowMs) {
+            long backoffMs = isAwaitingMarker() ? Math.min((nowMs - waitStartMs) / 2, MAX_MARKER_INTERVAL_MS) : 0;
+            return nowMs - sentMs >= Math.max(Math.max(minIntervalMs, backoffMs), roundTripMs);
         }
     }
 
@@ -74,20 +89,27 @@ public final class PathMonitor {
         }
         long nowMs = scheduler.getMonotonicMs();
         PathState state = getState(path, nowMs);
-        if (nowMs - state.sentMs >= SLOW_ROUND_TRIP_MS) {
+        if (state.isMarkerDue(SLOW_ROUND_TRIP_MS, nowMs)) {
             sendMarker(path, state, nowMs);
         }
         return state.roundTripMs >= SLOW_ROUND_TRIP_MS
                 || (state.isAwaitingMarker() && nowMs - state.waitStartMs >= SLOW_ROUND_TRIP_MS);
     }
 
-    /** {@code sentMs} comes from a neighbour, so it may be any value. */
-    public void onMarkerReturned(List<String> path, long sentMs) {
+    /** Returns whether the latest marker that {@link #isSlow} has caused found a session at every border of {@code path}. */
+    public boolean isConnected(List<String> path) {
         PathState state = statesByPath.get(path);
-        if (state != null && sentMs > state.drainedMs && sentMs <= state.sentMs) {
+        return path.isEmpty() || (state != null && state.reachedEnd);
+    }
+
+    /** {@code sentMs} comes from a neighbour, so it may be any value. */
+    public void onMarkerReturned(List<String> path, long sentMs, boolean reachedEnd) {
+        PathState state = statesByPath.get(path);
+        if (state != null && sentMs > state.drainedMs && sentMs >= state.firstSentMs && sentMs <= state.sentMs) {
             long nowMs = scheduler.getMonotonicMs();
             state.drainedMs = sentMs;
-            state.roundTripMs = nowMs - sentMs;
+            state.reachedEnd = reachedEnd;
+            state.roundTripMs = Math.min(nowMs - sentMs, MAX_MARKER_INTERVAL_MS);
             state.waitStartMs = nowMs;
             drainListener.accept(path);
         }
@@ -111,12 +133,18 @@ public final class PathMonitor {
         if (state.drainedMs > sendMs) {
             return true;
         }
-        if (!state.isAwaitingMarker()
-                || nowMs - state.sentMs
-                        >= Math.clamp((nowMs - state.waitStartMs) / 2, Outbox.MIN_INTERVAL_MS, SLOW_ROUND_TRIP_MS)) {
+        if (state.isMarkerDue(state.isAwaitingMarker() ? Outbox.MIN_INTERVAL_MS : 0, nowMs)) {
             sendMarker(path, state, nowMs);
         }
         return false;
+    }
+
+    /** Returns whether the markers of {@code path} have stopped returning, so that they may be lost too. */
+    boolean isMarkerOverdue(List<String> path) {
+        PathState state = statesByPath.get(path);
+        return state != null
+                && state.isAwaitingMarker()
+                && scheduler.getMonotonicMs() - state.waitStartMs >= MARKER_TIMEOUT_MS + state.roundTripMs;
     }
 
     private boolean acceptsMarkers(List<String> path) {
@@ -132,6 +160,7 @@ public final class PathMonitor {
             state.waitStartMs = nowMs;
         }
         state.sentMs = nowMs;
+        state.firstSentMs = Math.min(state.firstSentMs, nowMs);
         transport.sendMarker(path, nowMs);
     }
 

@@ -48,6 +48,7 @@ final class RandomRun {
         federation.trace("%s %s", options, conditions);
         CheckedFederation checked = CheckedFederation.start(federation, conditions, groupFactory, Set.of());
 
+        federation.getNetwork().setProcessingTimeUs(scheduler.drawDurationUs(10, 1_000));
         RandomWorkload workload = new RandomWorkload(checked);
         FeedWorkload feedWorkload = new FeedWorkload(checked, workload);
         RandomFaults faults = new RandomFaults(federation);

@@ -40,6 +40,11 @@ class RandomSimulationTest {
     }
 
     @Test
+    void loadCausesNoRefusal(TestInfo test) {
+        runSeeds(test, LoadRun::run, 5);
+    }
+
+    @Test
     void raftBackendKeepsInvariants(TestInfo test) {
         runSeeds(test, seed -> RandomRun.run(seed, RaftGroup::new), 50);
     }

@@ -112,6 +112,26 @@ class SlowPathTest {
     }
 
     @Test
+    void ignoresMarkerOfAnotherLeader() {
+        network.setProcessingTimeUs("d1", 100_000_000);
+        scenario.reserve("r", 1);
+        scenario.runForMs(500);
+        for (long sentMs : List.of(-1_000_000L, Long.MAX_VALUE)) {
+            PathMarker.Builder marker = PathMarker.newBuilder()
+                    .addAllDomains(List.of("d0", "d1", "d2"))
+                    .setReturning(true)
+                    .setSentMs(sentMs);
+            scenario.deliver("d1", "d0", Signal.newBuilder().setMarker(marker).build());
+        }
+        List<String> senderIds = new ArrayList<>();
+        network.setMarkerInterceptor(envelope -> senderIds.add(envelope.from()));
+        scenario.runForMs(1_000);
+
+        assertThat(senderIds).contains("d0");
+        assertThat(countSent("d0", "d1", Signal.Type.HOLD)).isOne();
+    }
+
+    @Test
     void relaysOnlyMarkersThatFitTheirPath() {
         List<String> receiverIds = new ArrayList<>();
         network.setMarkerInterceptor(envelope -> receiverIds.add(envelope.to()));

@@ -7,15 +7,19 @@ import io.bwbroker.core.state.Scheduler;
 
 /** When a request or a group is refused for lack of progress. Load must only delay it. See docs/carrier/overload.md. */
 public final class Deadline {
-    /** Ends a request that a neighbour keeps waiting, while the other domains still accept its times. */
-    private static final long MAX_AGE_MS = ClockGuard.MAX_SIGNAL_DELAY_S * 1000;
+    /** Ends a request that has met a fault, and keeps making progress around it. */
+    private static final long MAX_AGE_AFTER_FAULT_MS = ClockGuard.MAX_SIGNAL_DELAY_S * 1000;
+    /** Ends any request while the other domains still accept its arrival time. */
+    private static final long MAX_AGE_MS = (ClockGuard.MAX_SKEW_S - ClockGuard.MAX_SIGNAL_DELAY_S) * 1000;
 
     private final Scheduler scheduler;
     private final RecentDelays recentDelays;
     private final long startMs;
     private long progressMs;
     private long delayedUntilMs;
+    private long delaySinceProgressMs;
     private boolean stalled;
+    private boolean metFault;
 
     public Deadline(Scheduler scheduler, RecentDelays recentDelays) {
         this.scheduler = scheduler;
@@ -30,17 +34,26 @@ public final class Deadline {
 
     public void recordProgress() {
         progressMs = scheduler.getMonotonicMs();
+        delaySinceProgressMs = 0;
         stalled = false;
     }
 
     /** Records that holds which are already a deadline old are in the way. */
     public void recordStall() {
         stalled = true;
+        recordFault();
+    }
+
+    /** Records evidence of a fault, such as a session that is down. */
+    public void recordFault() {
+        metFault = true;
     }
 
     /** Records that the request waits for a path that is alive but slow. */
     public void recordDelay(long nowMs) {
-        delayedUntilMs = nowMs + PathMonitor.SLOW_ROUND_TRIP_MS;
+        long endMs = nowMs + PathMonitor.SLOW_ROUND_TRIP_MS;
+        delaySinceProgressMs += endMs - Math.max(nowMs, delayedUntilMs);
+        delayedUntilMs = endMs;
     }
 
     /** Returns whether a slow path explains the lack of progress. It still does for a moment after its queues have drained. */
@@ -49,17 +62,18 @@ public final class Deadline {
     }
 
     public boolean hasReachedMaxAge(long nowMs) {
-        return getAgeMs(nowMs) >= MAX_AGE_MS;
+        return getAgeMs(nowMs) >= (metFault ? MAX_AGE_AFTER_FAULT_MS : MAX_AGE_MS);
     }
 
-    public boolean hasPassed(long nowMs) {
+    /** The time on a slow path counts only if that has turned out to be {@code unreachable}. */
+    public boolean hasPassed(long nowMs, boolean unreachable) {
         if (hasReachedMaxAge(nowMs)) {
             return true;
         }
         if (isDelayed(nowMs)) {
             return false;
         }
-        if (isOverdue(progressMs, nowMs)) {
+        if (isOverdue(progressMs + (unreachable ? 0 : delaySinceProgressMs), nowMs)) {
             return true;
         }
         // A hold lasts for a round trip and a half, so it gets twice the extension.

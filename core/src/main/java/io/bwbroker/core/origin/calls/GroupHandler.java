@@ -205,7 +205,7 @@ public record GroupHandler(
         } else if (members.isEmpty()) {
             transactions.applyChanges(group);
         } else {
-            RequestQueue.Permit permit = flowControl.admitSetups(call, members.getFirst(), members.size(), retry);
+            RequestQueue.Permit permit = flowControl.admitGroup(call, members, retry);
             if (permit == null) {
                 return;
             }

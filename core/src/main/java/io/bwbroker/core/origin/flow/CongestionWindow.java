@@ -22,8 +22,14 @@ final class CongestionWindow {
 
     /** The least round trip of one route. */
     private static final class Base {
-        double roundTripMs = MAX_BASE_ROUND_TRIP_MS;
+        final long maxMs;
+        double roundTripMs;
         long updateMs;
+
+        Base(long maxMs) {
+            this.maxMs = maxMs;
+            this.roundTripMs = (double) maxMs;
+        }
     }
 
     private final int maxSize;
@@ -31,6 +37,9 @@ final class CongestionWindow {
     private final IntSupplier targetDelayMs;
 
     private final Map<List<String>, Base> basesByRoute = new HashMap<>();
+    /** A release waits for one replication round in each domain, and a hold for one in all. */
+    private final Map<List<String>, Base> releaseBasesByRoute = new HashMap<>();
+
     private double size;
     private long targetMs;
 
@@ -61,7 +70,16 @@ final class CongestionWindow {
 
     /** Grows the window by up to 1 for an early answer, and shrinks it by 1 for each further target that a late one took. */
     void recordRoundTrip(Route route, long roundTripMs, int activeCount, long nowMs) {
-        targetMs = 2 * updateBaseMs(route, roundTripMs, nowMs) + targetDelayMs.getAsInt();
+        adaptSize(getBase(basesByRoute, route.domains(), MAX_BASE_ROUND_TRIP_MS), roundTripMs, activeCount, nowMs);
+    }
+
+    /** As {@link #recordRoundTrip}, for a release across {@code domains}. */
+    void recordReleaseRoundTrip(List<String> domains, long roundTripMs, int activeCount, long nowMs) {
+        adaptSize(getBase(releaseBasesByRoute, domains, 2 * MAX_BASE_ROUND_TRIP_MS), roundTripMs, activeCount, nowMs);
+    }
+
+    private void adaptSize(Base base, long roundTripMs, int activeCount, long nowMs) {
+        targetMs = 2 * updateBaseMs(base, roundTripMs, nowMs) + targetDelayMs.getAsInt();
         changeSize(1 - (double) roundTripMs / targetMs, activeCount);
     }
 
@@ -79,13 +97,21 @@ final class CongestionWindow {
         size = Math.clamp((change < 0 ? Math.min(size, activeCount) : size) + change, 1, maxSize);
     }
 
-    private long updateBaseMs(Route route, long roundTripMs, long nowMs) {
-        if (basesByRoute.size() > MAX_ROUTE_COUNT) {
-            basesByRoute.clear();
+    private static Base getBase(Map<List<String>, Base> bases, List<String> domains, long maxMs) {
+        Base base = bases.get(domains);
+        if (base == null) {
+            if (bases.size() > MAX_ROUTE_COUNT) {
+                bases.clear();
+            }
+            base = new Base(maxMs);
+            bases.put(domains, base);
         }
-        Base base = basesByRoute.computeIfAbsent(route.domains(), _ -> new Base());
+        return base;
+    }
+
+    private static long updateBaseMs(Base base, long roundTripMs, long nowMs) {
         double driftMs = Math.min(1, (double) (nowMs - base.updateMs) / BASE_DRIFT_PERIOD_MS);
-        base.roundTripMs = Math.min(base.roundTripMs + driftMs, (double) Math.min(roundTripMs, MAX_BASE_ROUND_TRIP_MS));
+        base.roundTripMs = Math.min(base.roundTripMs + driftMs, (double) Math.min(roundTripMs, base.maxMs));
         base.updateMs = nowMs;
         return (long) base.roundTripMs;
     }

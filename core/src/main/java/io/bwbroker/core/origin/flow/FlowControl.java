@@ -8,10 +8,14 @@ import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.Reservation;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when a request may start at its origin, before anything is recorded or held. See docs/carrier/overload.md. */
+/** Decides when a request, a release or a reroute may start at its origin. See docs/carrier/overload.md. */
 public final class FlowControl {
     /** An origin with fewer active requests causes no overload, so it ignores its windows. */
     private static final int MIN_CONCURRENCY = 8;
@@ -51,9 +55,50 @@ public final class FlowControl {
         return getSetupQueue(findDestination(reservation)).admitRequest(call, reservation.getCustomer(), weight, retry);
     }
 
-    /** Returns whether setups wait for any window. */
-    public boolean isCongested() {
-        return setupQueuesByDestination.values().stream().anyMatch(RequestQueue::hasWaiters);
+    /** As {@link #admitSetups}, for a group. It waits for the first of its destinations that is full, and counts toward each by its members. */
+    public RequestQueue.@Nullable Permit admitGroup(PendingCall<?> call, List<Reservation> members, Runnable retry) {
+        String customer = members.getFirst().getCustomer();
+        SequencedMap<RequestQueue, List<Reservation>> membersByQueue = members.stream()
+                .collect(Collectors.groupingBy(
+                        member -> getSetupQueue(findDestination(member)), LinkedHashMap::new, Collectors.toList()));
+        List<Reservation> awaited = membersByQueue.entrySet().stream()
+                .filter(entry -> !entry.getKey().isOpen(customer))
+                .findFirst()
+                .orElse(membersByQueue.firstEntry())
+                .getValue();
+        RequestQueue.Permit permit = admitSetups(call, awaited.getFirst(), awaited.size(), retry);
+        if (permit != null) {
+            membersByQueue.remove(permit.getQueue());
+            Map<String, RequestQueue.Permit> partsBySite = new LinkedHashMap<>();
+            membersByQueue.forEach((queue, others) -> {
+                RequestQueue.Permit part = queue.createPermit(customer, others.size());
+                others.forEach(member -> partsBySite.put(member.getDestination(), part));
+            });
+            permit.setParts(partsBySite);
+        }
+        return permit;
+    }
+
+    /** Returns a permit that may have to wait for its turn, for the release of {@code reservation}. Such work is never shed. */
+    public RequestQueue.Permit queueWork(Reservation reservation) {
+        return getSetupQueue(findDestination(reservation)).queueWork(reservation.getCustomer());
+    }
+
+    /**
+     * Returns false if work on {@code reservation} may start now. Otherwise it runs {@code action} in its turn, in which that work takes
+     * {@link #admitRecordedSetups}. So the work is planned only after its wait.
+     */
+    public boolean awaitTurn(Reservation reservation, Runnable action) {
+        RequestQueue queue = getSetupQueue(findDestination(reservation));
+        if (queue.isOpen(reservation.getCustomer())) {
+            return false;
+        }
+        RequestQueue.Permit turn = queue.queueWork(reservation.getCustomer());
+        turn.runWhenGranted(() -> {
+            action.run();
+            turn.release();
+        });
+        return true;
     }
 
     /** On a busy machine, pacing and the wait for processors delay a round trip however small the window is. */
@@ -80,7 +125,7 @@ public final class FlowControl {
         return permit;
     }
 
-    /** Returns a permit at once, for setups that are already recorded: work in progress goes first. */
+    /** Returns a permit at once, because work that has begun goes first. */
     public RequestQueue.Permit admitRecordedSetups(Reservation reservation, int weight) {
         return getSetupQueue(findDestination(reservation)).createPermit(reservation.getCustomer(), weight);
     }

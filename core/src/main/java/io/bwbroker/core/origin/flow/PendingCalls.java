@@ -23,7 +23,7 @@ public final class PendingCalls {
 
     /** One waiting call. All answers but the first are ignored. */
     public final class PendingCall<T> {
-        private final Consumer<Reply<T>> callback;
+        private Consumer<Reply<T>> callback;
         private final long startMs = scheduler.getMonotonicMs();
         private boolean open = true;
         private Predicate<T> needsDeposit = _ -> false;
@@ -62,6 +62,9 @@ public final class PendingCalls {
                 leaveQueue();
                 releasePermit();
                 callback.accept(reply);
+                // An operation keeps its answered calls until it ends, and any number of releases may be waiting.
+                callback = _ -> {};
+                timeoutAction = null;
             }
         }
 

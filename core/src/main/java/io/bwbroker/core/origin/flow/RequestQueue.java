@@ -4,9 +4,13 @@ import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.state.Scheduler;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -27,16 +31,60 @@ public final class RequestQueue {
     private static final int MIN_STALLED_COUNT = 4;
     /** After this time without a request, the size of the window is out of date. */
     private static final long IDLE_TIMEOUT_MS = 1000;
+    /** Bounds a turn of the state thread. Work toward a dead carrier returns its permit at once, so no window does. */
+    private static final int MAX_GRANTS_PER_TURN = 256;
 
     /** The right of one request to be active. Its operation reports the answers of the path to it. */
     public final class Permit {
         private final Share share;
         private final int weight;
+        private boolean granted;
         private boolean released;
+        private @Nullable Runnable grantAction;
+        /** The permits of a group toward its other destinations, by the site. They are released with this one. */
+        private Map<String, Permit> partsBySite = Map.of();
 
         private Permit(Share share, int weight) {
             this.share = share;
             this.weight = weight;
+        }
+
+        /** Only a permit of {@link FlowControl#queueWork} may have to wait. It must not be released before it is granted. */
+        public boolean isGranted() {
+            return granted;
+        }
+
+        public void runWhenGranted(Runnable action) {
+            if (granted) {
+                action.run();
+            } else {
+                grantAction = action;
+            }
+        }
+
+        /** Returns the permit that receives the answers for a member toward {@code destinationSite}. */
+        public Permit getPart(String destinationSite) {
+            return partsBySite.isEmpty() ? this : partsBySite.getOrDefault(destinationSite, this);
+        }
+
+        void setParts(Map<String, Permit> newPartsBySite) {
+            partsBySite = newPartsBySite;
+        }
+
+        RequestQueue getQueue() {
+            return RequestQueue.this;
+        }
+
+        private void grant() {
+            if (activeCount == 0) {
+                lastProgressMs = scheduler.getMonotonicMs();
+            }
+            granted = true;
+            share.addCounts(weight, 0);
+        }
+
+        public void recordReleaseRoundTrip(List<String> domains, long roundTripMs) {
+            window.recordReleaseRoundTrip(domains, roundTripMs, activeCount, scheduler.getMonotonicMs());
         }
 
         /** Records any signal from the path. */
@@ -78,6 +126,9 @@ public final class RequestQueue {
                 released = true;
                 share.addCounts(-weight, 0);
                 recordSignal();
+                if (!partsBySite.isEmpty()) {
+                    partsBySite.values().forEach(Permit::release);
+                }
             }
         }
     }
@@ -99,15 +150,16 @@ public final class RequestQueue {
         void remove() {
             share.waiters.remove(this);
             share.addCounts(0, -weight);
-            if (share.waiters.isEmpty()) {
-                waitingShares.remove(share);
-            }
+            share.leaveIfNotWaiting();
         }
     }
 
     /** The requests of one customer. */
     private final class Share {
         private final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
+        /** Work without a call to shed. It precedes the calls, which may need the capacity that it frees. */
+        private final Queue<Permit> queuedWork = new ArrayDeque<>(0);
+
         private int ownActiveCount;
         private int waitingCount;
         private long sheddingStartMs;
@@ -115,6 +167,20 @@ public final class RequestQueue {
 
         private boolean isEmpty() {
             return ownActiveCount + waitingCount == 0;
+        }
+
+        private int countWaiters() {
+            return waiters.size() + queuedWork.size();
+        }
+
+        private int getWaitingCallWeight() {
+            return waitingCount - queuedWork.size();
+        }
+
+        private void leaveIfNotWaiting() {
+            if (countWaiters() == 0) {
+                waitingShares.remove(this);
+            }
         }
 
         private void addCounts(int activeChange, int waitingChange) {
@@ -143,6 +209,7 @@ public final class RequestQueue {
 
     private long lastProgressMs;
     private boolean drainScheduled;
+    private int turnGrantCount;
 
     /** While requests wait in {@code priorityQueue}, each customer has only one active request here. */
     RequestQueue(Scheduler scheduler, FlowControl control, int maxWindowSize, @Nullable RequestQueue priorityQueue) {
@@ -157,10 +224,10 @@ public final class RequestQueue {
     @Nullable
     Permit admitRequest(PendingCall<?> call, String customer, int weight, Runnable retry) {
         Share share = getShare(customer);
-        if (share.waiters.isEmpty() && canStart(share)) {
+        if (isOpen(share)) {
             return createPermit(share, weight);
         }
-        if (share.waitingCount + weight > MAX_WAITING_COUNT || isFloodQueueFull(share)) {
+        if (share.getWaitingCallWeight() + weight > MAX_WAITING_COUNT || isFloodQueueFull(share)) {
             shedCall(share, call);
         } else if (call.isOpen()) {
             Waiter waiter = new Waiter(share, call, weight, retry);
@@ -172,8 +239,26 @@ public final class RequestQueue {
         return null;
     }
 
-    boolean hasWaiters() {
-        return !waitingShares.isEmpty();
+    /** Returns a permit for one reservation, which is granted now or in its turn. */
+    Permit queueWork(String customer) {
+        Share share = getShare(customer);
+        if (isOpen(share)) {
+            return createPermit(share, 1);
+        }
+        Permit permit = new Permit(share, 1);
+        share.queuedWork.add(permit);
+        share.addCounts(0, 1);
+        waitingShares.add(share);
+        return permit;
+    }
+
+    /** Returns whether a request of {@code customer} would start at once. */
+    boolean isOpen(String customer) {
+        return isOpen(getShare(customer));
+    }
+
+    private boolean isOpen(Share share) {
+        return share.countWaiters() == 0 && canStart(share);
     }
 
     Permit createPermit(String customer, int weight) {
@@ -181,11 +266,9 @@ public final class RequestQueue {
     }
 
     private Permit createPermit(Share share, int weight) {
-        if (activeCount == 0) {
-            lastProgressMs = scheduler.getMonotonicMs();
-        }
-        share.addCounts(weight, 0);
-        return new Permit(share, weight);
+        Permit permit = new Permit(share, weight);
+        permit.grant();
+        return permit;
     }
 
     private Share getShare(String customer) {
@@ -207,7 +290,7 @@ public final class RequestQueue {
         long nowMs = scheduler.getMonotonicMs();
         return nowMs < share.sheddingEndMs
                 && nowMs - share.sheddingStartMs >= MAX_WAIT_MS
-                && share.waitingCount >= FLOOD_WINDOW_COUNT * window.getSize();
+                && share.getWaitingCallWeight() >= FLOOD_WINDOW_COUNT * window.getSize();
     }
 
     private void shedCall(Share share, PendingCall<?> call) {
@@ -226,7 +309,7 @@ public final class RequestQueue {
         boolean stalled = share.ownActiveCount >= MIN_STALLED_COUNT
                 && scheduler.getMonotonicMs() - lastProgressMs > window.getTargetMs();
         return !stalled
-                && (share.waiters.size() < window.getSize() || !window.isPaused(control.getLocalTimeMs()))
+                && (share.countWaiters() < window.getSize() || !window.isPaused(control.getLocalTimeMs()))
                 && (priorityQueue == null || priorityQueue.waitingShares.isEmpty())
                 && (activeCount < window.getSize() || share.ownActiveCount < window.getSize() / customerCount);
     }
@@ -241,16 +324,37 @@ public final class RequestQueue {
     private void startWaitingRequests() {
         drainScheduled = false;
         for (Share share = findNextShare(); share != null && canStart(share); share = findNextShare()) {
+            if (turnGrantCount++ == MAX_GRANTS_PER_TURN) {
+                turnGrantCount = 0;
+                drainScheduled = true;
+                scheduler.schedule(1, this::startWaitingRequests);
+                return;
+            }
             waitingShares.addLast(share);
-            Waiter waiter = share.waiters.getFirst();
-            PendingCall<?> call = waiter.call;
-            if (call.getAgeMs() >= MAX_WAIT_MS) {
-                shedCall(share, call);
+            if (share.queuedWork.isEmpty()) {
+                startCall(share, share.waiters.getFirst());
             } else {
-                call.attachPermit(createPermit(share, waiter.weight));
-                call.runHandler(waiter.retry);
+                startWork(share, share.queuedWork.remove());
             }
         }
+    }
+
+    private void startCall(Share share, Waiter waiter) {
+        PendingCall<?> call = waiter.call;
+        if (call.getAgeMs() >= MAX_WAIT_MS) {
+            shedCall(share, call);
+        } else {
+            call.attachPermit(createPermit(share, waiter.weight));
+            call.runHandler(waiter.retry);
+        }
+    }
+
+    private void startWork(Share share, Permit permit) {
+        permit.grant();
+        share.addCounts(0, -1);
+        share.leaveIfNotWaiting();
+        Objects.requireNonNull(permit.grantAction, "queued work has no action").run();
+        permit.grantAction = null;
     }
 
     /** Returns the waiting share with the fewest active requests. */

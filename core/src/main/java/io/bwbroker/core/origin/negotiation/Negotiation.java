@@ -92,7 +92,7 @@ public abstract class Negotiation extends Operation {
 
         this.reservation = startAtTakeover(reservation, negotiations.feeds.findReplaced(reservation));
         this.search = search;
-        this.permit = permit;
+        this.permit = permit.getPart(reservation.getDestination());
         this.deadline = deadline;
         this.startMs = negotiations.scheduler.getMonotonicMs();
         this.route = negotiations.getLocalRoute();
@@ -133,7 +133,7 @@ public abstract class Negotiation extends Operation {
     }
 
     protected boolean hasExpired(long nowMs) {
-        return deadline.hasPassed(nowMs);
+        return deadline.hasPassed(nowMs, unreachable != null);
     }
 
     /** {@code byOrigin} means that the refusal is the coordinator's own, so no domain has recorded it. */
@@ -283,6 +283,7 @@ public abstract class Negotiation extends Operation {
 
     final void onUnreachable(Refusal refusal) {
         unreachable = refusal;
+        deadline.recordFault();
         negotiations.scheduler.getOutbox().getPathMonitor().resetPath(listSignalPath());
         if (lastRoute) {
             abandonRoute();

@@ -1,6 +1,7 @@
 package io.bwbroker.core.origin.negotiation;
 
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.origin.attempts.Deadline;
 import io.bwbroker.core.origin.attempts.HeldAttempt;
@@ -35,6 +36,8 @@ public abstract class Setup extends Negotiation implements ProbeQueue.Prober {
     private static final long AGE_PER_PROBE_INTERVAL = 16;
 
     private static final long MIN_OVERLOAD_BACKOFF_MS = 50;
+    /** Each retry costs the overloaded path a {@code HOLD} and an {@code ABORT}, so retries slow down too, within the deadline. */
+    private static final long MAX_OVERLOAD_BACKOFF_MS = Limits.DEADLINE_MS / 2;
 
     /** The attempt that may hold capacity. Once it is aborted it is never decided. */
     private @Nullable OpenSignal hold;
@@ -96,7 +99,7 @@ public abstract class Setup extends Negotiation implements ProbeQueue.Prober {
 
     @Override
     protected void checkAttempts(long nowMs) {
-        if (hold != null && holdQueued && deadline.isOverdue(holdStartMs, nowMs)) {
+        if (hold != null && holdQueued && deadline.isOverdue(holdStartMs, nowMs) && !deadline.isDelayed(nowMs)) {
             // The probes keep the request alive, but must not keep its holds.
             backOff(0);
             sendProbe();
@@ -132,7 +135,10 @@ public abstract class Setup extends Negotiation implements ProbeQueue.Prober {
                 }
             }
             case OVERLOADED -> {
-                backOff(MIN_OVERLOAD_BACKOFF_MS);
+                backOff(Math.clamp(
+                        deadline.getAgeMs(negotiations.scheduler.getMonotonicMs()) / AGE_PER_PROBE_INTERVAL,
+                        MIN_OVERLOAD_BACKOFF_MS,
+                        MAX_OVERLOAD_BACKOFF_MS));
                 forgetProbe();
                 setTimer(backoffEndMs - negotiations.scheduler.getMonotonicMs(), () -> tryRoute(false));
             }

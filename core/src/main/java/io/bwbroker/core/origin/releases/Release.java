@@ -1,12 +1,14 @@
 package io.bwbroker.core.origin.releases;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.migration.LegacyMembers;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.core.origin.attempts.Operation;
 import io.bwbroker.core.origin.feeds.ReleaseCredits;
+import io.bwbroker.core.origin.flow.RequestQueue;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.Sweep;
@@ -18,11 +20,31 @@ import io.bwbroker.proto.Signal;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Takes a {@code RELEASING} reservation to {@code RELEASED}. Listeners are notified then, and also when it stalls. */
+/**
+ * Takes a {@code RELEASING} reservation to {@code RELEASED}. Listeners are notified then, and also when it stalls. It is recorded at once,
+ * so that it keeps the time of its call, and its signal waits for a permit. Any number may wait, so a waiting one keeps little but its key.
+ */
 public final class Release extends Operation {
     private final class ReleaseSignal extends Outbox.AttemptEntry {
-        ReleaseSignal() {
-            super(releases.attempts.parseAttempt(reservation));
+        private final Reservation reservation;
+        private final RequestQueue.Permit permit;
+
+        ReleaseSignal(LocalAttempt local, Reservation reservation, RequestQueue.Permit permit) {
+            super(local);
+            this.reservation = reservation;
+            this.permit = permit;
+        }
+
+        /** A repeated signal may have been lost, which says nothing about load. */
+        void releasePermit() {
+            if (!permit.isReleased() && getFirstSendMs() == getLastSendMs()) {
+                permit.recordReleaseRoundTrip(getDomains(), releases.scheduler.getMonotonicMs() - getFirstSendMs());
+            }
+            permit.release();
+        }
+
+        AttemptRecord getAttemptRecord() {
+            return Objects.requireNonNull(releases.log.findAttemptRecord(local));
         }
 
         @Override
@@ -32,6 +54,11 @@ public final class Release extends Operation {
 
         @Override
         protected void onStalled() {
+            if (releases.scheduler.getOutbox().getPathMonitor().isSlow(getSignalPath())) {
+                releasePermit();
+            } else {
+                permit.release();
+            }
             releases.supersessions.start(reservation);
             releases.log.runWhenAllDurable(() -> {
                 if (!isProgressing()) {
@@ -55,9 +82,9 @@ public final class Release extends Operation {
 
     private final Releases releases;
     private final ByteString key;
-    private final Reservation reservation;
-    private final ReleaseSignal signal;
-    private final boolean inherited;
+    private final boolean mayBeExpected;
+    /** Null until the release has its permit. */
+    private @Nullable ReleaseSignal signal;
 
     /** Also set by an eviction: this object then notifies nobody, and another one continues the release. */
     private boolean finished;
@@ -65,55 +92,76 @@ public final class Release extends Operation {
     /** It waits for the path of another reservation. */
     private boolean blocked;
 
-    /** {@code inherited} means that the release has begun earlier. */
-    Release(Releases releases, ByteString key, Reservation reservation, boolean inherited) {
+    /** {@code mayBeExpected} means that the release has begun earlier, or follows a replacement. */
+    Release(Releases releases, ByteString key, boolean mayBeExpected) {
         this.releases = releases;
         this.key = key;
-        this.reservation = reservation;
-        this.inherited = inherited;
-        this.signal = new ReleaseSignal();
+        this.mayBeExpected = mayBeExpected;
     }
 
     /**
      * Format version 2 stores a reservation as {@code RELEASING} with the decision of its replacement. A domain credits it as replaced
      * only if that {@code COMMIT} precedes the {@code RELEASE}.
      */
-    void start() {
+    void start(Reservation reservation) {
         Reservation replacement =
                 releases.feeds.findReservation(reservation.getCustomer(), reservation.getReplacedBy());
         blocked = false;
         if (replacement != null && Reservations.isCommitting(replacement) && LegacyMembers.isLegacy(replacement)) {
             blocked = true;
-            releases.resumption.resumeCommit(replacement).addContinuation(this::start);
+            releases.resumption.resumeCommit(replacement).addContinuation(() -> start(reservation));
             return;
         }
-        releases.attempts.registerAttempt(signal.local, this);
+        LocalAttempt local = releases.attempts.parseAttempt(reservation);
+        // The release of a replaced reservation ends work that was admitted, and a local one has no signal.
+        RequestQueue.Permit permit = replacement != null || local.isLast()
+                ? releases.flowControl.admitRecordedSetups(reservation, 1)
+                : releases.flowControl.queueWork(reservation);
+        if (permit.isGranted()) {
+            sendSignal(local, reservation, permit);
+            return;
+        }
+        releases.participant.recordRelease(local, releases.feeds.createRecord(reservation, /* receipt= */ null));
+        WaitAnnouncer.WaitingPath path = releases.waitAnnouncer.addRelease(local.listDownstreamDomains());
+        permit.runWhenGranted(() -> {
+            path.removeRelease();
+            Reservation stored = Objects.requireNonNull(releases.log.findReservation(key));
+            sendSignal(releases.attempts.parseAttempt(stored), stored, permit);
+        });
+    }
+
+    private void sendSignal(LocalAttempt local, Reservation reservation, RequestQueue.Permit permit) {
+        signal = new ReleaseSignal(local, reservation, permit);
+        releases.attempts.registerAttempt(local, this);
         releases.scheduler.getOutbox().add(signal);
     }
 
-    /** A release that waits only for this domain's own log has not stalled. */
+    /** A release that waits only for a permit or for this domain's own log has not stalled. */
     public boolean isProgressing() {
         return !finished
                 && !blocked
-                && !((signal.hasStalled() || signal.isOnSilentPath())
-                        && ReleaseStatuses.awaitsCredit(getAttemptRecord()));
+                && !(signal != null
+                        && (signal.hasStalled() || signal.isOnSilentPath())
+                        && ReleaseStatuses.awaitsCredit(signal.getAttemptRecord()));
     }
 
     /** Returns whether a client may expect it to be released: by a state that a rollback has lost, or by its replacement. */
     public boolean mayBeReleased() {
-        return (inherited || !reservation.getReplacedBy().isEmpty()) && isProgressing();
+        return mayBeExpected && isProgressing();
     }
 
     @Override
     public void onSignal(Signal answer) {
-        if (answer.getType() == Signal.Type.UNREACHABLE && ReleaseStatuses.awaitsCredit(getAttemptRecord())) {
-            signal.markStalled();
+        ReleaseSignal sent = Objects.requireNonNull(signal, "an answer without a signal");
+        if (answer.getType() == Signal.Type.UNREACHABLE && ReleaseStatuses.awaitsCredit(sent.getAttemptRecord())) {
+            sent.markStalled();
         } else if (answer.getType() == Signal.Type.RELEASED) {
-            signal.complete();
-            releases.attempts.unregisterAttempt(signal.local);
+            sent.releasePermit();
+            sent.complete();
+            releases.attempts.unregisterAttempt(sent.local);
             LeaderLog log = releases.log;
             Reservation released = ReleaseCredits.addCredits(
-                            Objects.requireNonNull(log.findReservation(key)), getAttemptRecord())
+                            Objects.requireNonNull(log.findReservation(key)), sent.getAttemptRecord())
                     .setPhase(Reservation.Phase.RELEASED)
                     .build();
             appendReleased(released);
@@ -142,9 +190,5 @@ public final class Release extends Operation {
                 log.append(releases.feeds.createOutageRecord(impaired, outage, /* isNew= */ true));
             }
         }
-    }
-
-    private AttemptRecord getAttemptRecord() {
-        return Objects.requireNonNull(releases.log.findAttemptRecord(signal.local));
     }
 }

@@ -6,6 +6,7 @@ import io.bwbroker.core.origin.attempts.Attempts;
 import io.bwbroker.core.origin.attempts.Operation;
 import io.bwbroker.core.origin.feeds.Feeds;
 import io.bwbroker.core.origin.feeds.ReleaseCredits;
+import io.bwbroker.core.origin.flow.FlowControl;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Scheduler;
@@ -30,9 +31,11 @@ public final class Releases {
     final Scheduler scheduler;
     final Participant participant;
     final Feeds feeds;
+    final FlowControl flowControl;
     final Attempts attempts;
     final Resumption resumption;
     final Supersessions supersessions;
+    final WaitAnnouncer waitAnnouncer;
 
     private final Map<ByteString, Release> releasesByKey = new HashMap<>();
 
@@ -41,13 +44,16 @@ public final class Releases {
             Scheduler scheduler,
             Participant participant,
             Feeds feeds,
+            FlowControl flowControl,
             Attempts attempts,
             Resumption resumption) {
         this.log = log;
         this.scheduler = scheduler;
         this.participant = participant;
         this.feeds = feeds;
+        this.flowControl = flowControl;
         this.attempts = attempts;
+        this.waitAnnouncer = new WaitAnnouncer(scheduler, participant);
         this.resumption = resumption;
         this.supersessions = new Supersessions(log, scheduler, participant, attempts, resumption);
     }
@@ -69,9 +75,10 @@ public final class Releases {
         ByteString key = Reservations.createKey(releasing);
         Release release = releasesByKey.get(key);
         if (release == null) {
-            release = new Release(this, key, releasing, inherited);
+            release = new Release(
+                    this, key, inherited || !releasing.getReplacedBy().isEmpty());
             releasesByKey.put(key, release);
-            release.start();
+            release.start(releasing);
         }
         return release;
     }

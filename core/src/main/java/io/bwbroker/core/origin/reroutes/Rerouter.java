@@ -65,8 +65,6 @@ public final class Rerouter {
     private static final long PASS_INTERVAL_MS = 2000;
     /** The feeds in progress; see journal/decisions/feeds.md. */
     private static final int WINDOW_SIZE = 64;
-    /** While a domain reports congestion, more would delay the customers' setups. */
-    private static final int CONGESTED_WINDOW_SIZE = 16;
     /** No customer has this ID, so reroutes have their own share of a destination's window and leave the customers theirs. */
     private static final String SHARE_ID = "";
 
@@ -95,6 +93,8 @@ public final class Rerouter {
     private final Deque<FeedState> page = new ArrayDeque<>();
 
     private final Map<FeedWatch, Long> startTimesMs = new HashMap<>();
+    /** The feeds that wait for the window toward their destination. */
+    private final Set<FeedWatch> waitingFeeds = new HashSet<>();
     /** The transactions in progress, by request ID. */
     private final Map<String, OpenReroute> openReroutes = new LinkedHashMap<>();
 
@@ -142,16 +142,12 @@ public final class Rerouter {
 
     /** Acts on a new outage of {@code feed} without waiting for the next pass. */
     void startReroute(FeedState feed) {
-        if (startTimesMs.size() < getWindowSize()) {
+        if (startTimesMs.size() < WINDOW_SIZE) {
             startFeed(feed);
         } else {
             runningFeedWaits |= hasStarted(feed);
             sweep.start();
         }
-    }
-
-    private int getWindowSize() {
-        return flowControl.isCongested() ? CONGESTED_WINDOW_SIZE : WINDOW_SIZE;
     }
 
     private void scheduleTick() {
@@ -212,7 +208,7 @@ public final class Rerouter {
     }
 
     private void drainPage() {
-        while (!page.isEmpty() && startTimesMs.size() < getWindowSize()) {
+        while (!page.isEmpty() && startTimesMs.size() < WINDOW_SIZE) {
             FeedState feed = page.remove();
             if (page.isEmpty()) {
                 sweep.resume();
@@ -232,21 +228,33 @@ public final class Rerouter {
         if (operating.getAsBoolean()
                 && feeds.isIndexed()
                 && environment.getMajorityTimeMs().isPresent()
+                && !waitingFeeds.contains(watch)
                 && startTimesMs.putIfAbsent(watch, scheduler.getMonotonicMs()) == null) {
-            feeds.prefetch(watch.getCustomer(), List.of(watch.getFeedId()), () -> continueFeed(watch, new HashSet<>()));
+            feeds.prefetch(
+                    watch.getCustomer(),
+                    List.of(watch.getFeedId()),
+                    () -> continueFeed(watch, new HashSet<>(), /* admitted= */ false));
         }
     }
 
     /** Reroutes one reservation at a time, so that each avoids the paths that the others end up on. */
-    private void continueFeed(FeedWatch watch, Set<String> triedIds) {
+    private void continueFeed(FeedWatch watch, Set<String> triedIds, boolean admitted) {
         FeedState feed = findUnlocked(watch);
         Reservation old = feed == null ? null : findCandidate(feed, triedIds);
         if (feed == null || old == null) {
             finishFeed(watch, feed);
             return;
         }
+        if (!admitted
+                && flowControl.awaitTurn(assignToShare(old), () -> {
+                    waitingFeeds.remove(watch);
+                    continueFeed(watch, triedIds, /* admitted= */ true);
+                })) {
+            waitingFeeds.add(watch);
+            return;
+        }
         triedIds.add(old.getRequestId());
-        Runnable next = () -> scheduler.enqueue(() -> continueFeed(watch, triedIds));
+        Runnable next = () -> scheduler.enqueue(() -> continueFeed(watch, triedIds, /* admitted= */ false));
         if (Reservations.isDisrupted(old)) {
             tryReroute(watch, feed, old, next);
         } else {
@@ -512,7 +520,10 @@ public final class Rerouter {
     }
 
     private RequestQueue.Permit createPermit(Reservation reroute) {
-        return flowControl.admitRecordedSetups(
-                reroute.toBuilder().setCustomer(SHARE_ID).build(), 1);
+        return flowControl.admitRecordedSetups(assignToShare(reroute), 1);
+    }
+
+    private static Reservation assignToShare(Reservation reservation) {
+        return reservation.toBuilder().setCustomer(SHARE_ID).build();
     }
 }

@@ -143,7 +143,9 @@ final class GroupSetup {
         /** Refusals count as progress, but must not keep the holds of the siblings. In the next round this member precedes them. */
         @Override
         protected void checkAttempts(long nowMs) {
-            if (voteCount > 0 && nowMs - lastVoteMs >= 2 * Limits.DEADLINE_MS) {
+            if (voteCount > 0
+                    && nowMs - lastVoteMs >= 2 * Limits.DEADLINE_MS
+                    && !GroupSetup.this.deadline.isDelayed(nowMs)) {
                 moveToFront(slot);
                 restartAfter(0);
             } else {

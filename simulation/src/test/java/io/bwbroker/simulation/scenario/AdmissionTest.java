@@ -1,0 +1,186 @@
+package io.bwbroker.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.proto.GroupStatus;
+import io.bwbroker.proto.Outage;
+import io.bwbroker.proto.PathMarker;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Signal;
+import io.bwbroker.simulation.check.CheckedClient;
+import io.bwbroker.simulation.check.ClientCall;
+import io.bwbroker.simulation.federation.SignalNetwork;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Releases, groups and reroutes wait for the same window as setups. */
+class AdmissionTest {
+    private static final int WINDOW_SIZE = 8;
+
+    private final Scenario scenario = new Scenario(
+            Scenario.createChain().addLink("spare", "d1", "d0", Scenario.CAPACITY_MBPS),
+            new BrokerOptions(WINDOW_SIZE, 50, 1_000_000, 60_000),
+            Set.of());
+    private final SignalNetwork network = scenario.federation.getNetwork();
+
+    /** The releases are 90 s of work for d1. */
+    @Test
+    void waitingReleaseKeepsTheTimeOfItsCallInEveryDomain() {
+        List<String> requestIds = reserveAll(150);
+        network.setProcessingTimeUs("d1", 300_000);
+        requestIds.forEach(id -> scenario.client.release(scenario.getLeader("d0"), id));
+        scenario.runUntilSettled();
+        long releasedAtS = findReservation("r0").getReleasedAtS();
+        assertThat(scenario.listSent("d0", "d1", Signal.Type.RELEASE)).hasSize(WINDOW_SIZE);
+
+        scenario.runForMs(80_000);
+        assertThat(findReservation("r149").getPhase()).isEqualTo(Reservation.Phase.RELEASING);
+        scenario.runForMs(80_000);
+
+        assertThat(scenario.listSent("d0", "d1", Signal.Type.RELEASE)).hasSizeLessThan(150 + WINDOW_SIZE);
+        assertThat(requestIds).map(this::findReservation).allSatisfy(released -> {
+            assertThat(released.getPhase()).isEqualTo(Reservation.Phase.RELEASED);
+            assertThat(List.of("d0", "d1", "d2"))
+                    .map(domainId -> getReleasedAtS(domainId, released))
+                    .containsOnly(releasedAtS);
+        });
+    }
+
+    @Test
+    void newLeaderContinuesWaitingReleases() {
+        List<String> requestIds = reserveAll(200);
+        network.setProcessingTimeUs("d1", 10_000);
+        requestIds.forEach(id -> scenario.client.release(scenario.getLeader("d0"), id));
+        scenario.runUntilSettled();
+        scenario.crashLeader("d0");
+
+        scenario.finishAndExpect("r199", Reservation.Phase.RELEASED);
+        assertThat(scenario.listSent("d0", "d1", Signal.Type.RELEASE)).hasSizeLessThan(200 + 3 * WINDOW_SIZE);
+    }
+
+    @Test
+    void otherCustomerPassesWaitingReleases() {
+        List<String> requestIds = reserveAll(200);
+        network.setProcessingTimeUs("d1", 10_000);
+        requestIds.forEach(id -> scenario.client.release(scenario.getLeader("d0"), id));
+        ClientCall<Reservation> call = scenario.client.callBroker(
+                scenario.getLeader("d0"),
+                "reserve",
+                (broker, callback) -> broker.reserve("second", "r", Scenario.createRequest("d0", "d2", 1), callback));
+        scenario.runForMs(500);
+
+        assertThat(call.getValue().getPhase()).isEqualTo(Reservation.Phase.CONFIRMED);
+        assertThat(findReservation("r100").getPhase()).isEqualTo(Reservation.Phase.RELEASING);
+    }
+
+    @Test
+    void groupWaitsForTheWindowOfEveryMember() {
+        scenario.blockCommits("d2");
+        reserveAll(WINDOW_SIZE);
+        Map<String, ReservationRequest> members = new TreeMap<>(
+                Map.of("a", Scenario.createRequest("d0", "d1", 1), "b", Scenario.createRequest("d0", "d2", 1)));
+        ClientCall<GroupStatus> call = scenario.client.reserveGroup(scenario.getLeader("d0"), "g", members);
+        scenario.runForMs(5_200);
+
+        assertThat(call.getReply())
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.kind()).isEqualTo(Reply.Kind.OVERLOADED));
+    }
+
+    @Test
+    void reroutesWaitForTheWindow() {
+        declareOutage("spare");
+        List<String> requestIds = reserveAll(40);
+        scenario.client.<Boolean>callBroker(
+                scenario.getLeader("d1"),
+                "withdrawOutage",
+                (broker, callback) -> broker.withdrawOutage("operator", "spare", callback));
+        scenario.runForMs(10_000);
+        scenario.blockCommits("d2");
+        declareOutage(findReservation("r0").getPath(0));
+        scenario.runForMs(6_000);
+        assertThat(scenario.getModel("d1").listHolds()).hasSize(WINDOW_SIZE);
+
+        scenario.finishAndExpect("r0", Reservation.Phase.RELEASED);
+        assertThat(requestIds)
+                .map(id -> findReservation(findReservation(id).getReplacedBy()).getPath(0))
+                .containsOnly("spare");
+    }
+
+    /** An announcement counts from its arrival, lapses after 60 s, and adds at most 600 s. */
+    @ParameterizedTest
+    @CsvSource({
+        "0, 0, 100, false",
+        "100, 0, 150, true",
+        "100, 0, 200, false",
+        "100, 70, 150, false",
+        "800, 0, 700, false"
+    })
+    void acceptsEarlierTimeOnlyFromAnnouncedWait(
+            int announcedS, int gapS, int claimedDelayS, boolean expectedAccepted) {
+        reserveAll(1);
+        scenario.runForMs(200_000);
+        for (int timeS = 0; timeS <= announcedS; timeS += 50) {
+            scenario.runForMs(timeS == 0 ? 0 : 50_000);
+            PathMarker.Builder marker =
+                    PathMarker.newBuilder().addAllDomains(List.of("d1", "d2")).setReleasesWaiting(true);
+            scenario.deliver("d1", "d2", Signal.newBuilder().setMarker(marker).build());
+        }
+        scenario.runForMs(gapS * 1000L);
+        scenario.dropSignals(envelope -> envelope.matches("d1", "d2", Signal.Type.RELEASE)
+                || envelope.from().equals("d2"));
+        scenario.release("r0");
+        Signal release = scenario.listSent("d1", "d2", Signal.Type.RELEASE).getFirst();
+        long claimedS = release.getReleasedAtS() - claimedDelayS;
+        scenario.deliver(
+                "d1", "d2", release.toBuilder().setReleasedAtS(claimedS).build());
+
+        assertThat(getReleasedAtS("d2", findReservation("r0")) == claimedS).isEqualTo(expectedAccepted);
+    }
+
+    private void declareOutage(String linkId) {
+        long startS = scenario.getLeader("d0").getBroker().getLocalView().getTimeMs() / 1000;
+        Outage outage = Outage.newBuilder()
+                .setId(linkId)
+                .setLink(linkId)
+                .setStartS(startS)
+                .setEndS(startS + 7_200)
+                .build();
+        scenario.client.<Outage>callBroker(
+                scenario.getLeader("d1"),
+                "putOutage",
+                (broker, callback) -> broker.putOutage("operator", outage, callback));
+        scenario.runUntilSettled();
+    }
+
+    private List<String> reserveAll(int requestCount) {
+        List<String> requestIds =
+                IntStream.range(0, requestCount).mapToObj(index -> "r" + index).toList();
+        ReservationRequest request = Scenario.createRequest("d0", "d2", 1).toBuilder()
+                .setReroutePercent(1_000)
+                .build();
+        requestIds.forEach(id -> scenario.client.reserve(scenario.getLeader("d0"), id, request));
+        scenario.runForMs(1_000);
+        return requestIds;
+    }
+
+    private long getReleasedAtS(String domainId, Reservation reservation) {
+        return scenario.getModel(domainId)
+                .findAttemptRecord(reservation.getAttempt())
+                .getReleasedAtS();
+    }
+
+    private Reservation findReservation(String requestId) {
+        return scenario.getModel("d0").findReservation(CheckedClient.getReservationId("d0", requestId));
+    }
+}
