@@ -32,7 +32,25 @@ CORE_COUNTS = {
     "chaos/charge-drift": 16,
     "chaos/other": 16,
     "chaos/*": 8,
-    "*": 4,
+    # These saturate their cores with a closed-loop workload or a flood.
+    "power-loss/*": 8,
+    "upgrade/*": 6,
+    "*acceptance/*Fault*": 4,
+    "*acceptance/test_event_followers.*": 4,
+    "*acceptance/test_floods.*": 4,
+    "*acceptance/test_large_listings.*": 4,
+    # `bwbroker node` has I/O threads only from 4 cores on.
+    "acceptance/test_commands.*": 4,
+    "integration/ClusterCommandIT": 4,
+    # These have 18 JVMs, or a browser.
+    "integration/BenchIT": 4,
+    "integration/CarrierIT": 4,
+    "integration/ConsoleIT": 4,
+    "integration/DistributionIT": 4,
+    "integration/DocumentationIT": 4,
+    "unit/*": 4,
+    "image-acceptance/*": 2,
+    "*": 3,
 }
 
 

@@ -78,9 +78,9 @@ class Scheduler:
         self._start_time = time.monotonic()
 
     def add_jobs(self, jobs: list[Job]) -> None:
-        """Wide jobs start first, so that narrow ones fill the gaps, and among them the longest or an unmeasured one."""
+        """The unmeasured jobs start first, and then the longest."""
         self._waiting_jobs += jobs
-        self._waiting_jobs = sorted(self._waiting_jobs, key=lambda job: (-job.core_count, -self._estimate_time_s(job)))
+        self._waiting_jobs = sorted(self._waiting_jobs, key=self._estimate_time_s, reverse=True)
 
     def run_jobs(self, last_job_name: str | None = None) -> None:
         """Returns when the job `last_job_name` has ended, or else all of them."""
