@@ -1,8 +1,8 @@
 package io.bwbroker.node;
 
+import io.bwbroker.raft.replica.RaftReplica;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -18,24 +18,36 @@ final class HeapTrimmer {
     /** A node that applies at most this many entries between two checks is idle. */
     private static final long MAX_IDLE_ENTRY_COUNT = 10;
 
+    /** From this use of the heap it collects at once, because the collector's own full collection would come unannounced. */
+    private static final int FULL_HEAP_PERCENT = 80;
+
+    /** A heap that is full of live objects is not collected in every check. */
+    private static final int MIN_GARBAGE_PERCENT = 10;
+
+    private final long maxBytes;
     private final LongSupplier usedBytes;
     private final Runnable fullCollection;
     private long liveBytes;
     private long lastAppliedOffset;
     private int busyCheckCount;
 
-    HeapTrimmer(LongSupplier usedBytes, Runnable fullCollection) {
+    HeapTrimmer(long maxBytes, LongSupplier usedBytes, Runnable fullCollection) {
+        this.maxBytes = maxBytes;
         this.usedBytes = usedBytes;
         this.fullCollection = fullCollection;
         liveBytes = usedBytes.getAsLong();
     }
 
-    /** {@code appliedOffset} and {@code isLagging} are called on {@code eventLoop}. */
-    static void scheduleChecks(EventLoop eventLoop, LongSupplier appliedOffset, BooleanSupplier isLagging) {
+    /** {@code eventLoop} is the state thread. */
+    static void scheduleChecks(EventLoop eventLoop, RaftReplica replica) {
         Runtime runtime = Runtime.getRuntime();
-        HeapTrimmer trimmer = new HeapTrimmer(() -> runtime.totalMemory() - runtime.freeMemory(), System::gc);
+        HeapTrimmer trimmer =
+                new HeapTrimmer(runtime.maxMemory(), () -> runtime.totalMemory() - runtime.freeMemory(), () -> {
+                    replica.announcePause();
+                    System.gc();
+                });
         eventLoop.scheduleWithFixedDelay(
-                () -> trimmer.checkHeap(appliedOffset.getAsLong(), isLagging.getAsBoolean()),
+                () -> trimmer.checkHeap(replica.getStatistics().appliedOffset(), replica.isLagging()),
                 CHECK_INTERVAL_S,
                 CHECK_INTERVAL_S,
                 TimeUnit.SECONDS);
@@ -49,8 +61,11 @@ final class HeapTrimmer {
         long currentBytes = usedBytes.getAsLong();
         liveBytes = Math.min(liveBytes, currentBytes);
         // A collection costs in proportion to liveBytes, so a large live heap is collected less often.
-        if (currentBytes - liveBytes > Math.max(liveBytes, MAX_GARBAGE_BYTES)
-                && (idle || busyCheckCount == MAX_BUSY_CHECK_COUNT)) {
+        boolean isDue = currentBytes - liveBytes > Math.max(liveBytes, MAX_GARBAGE_BYTES)
+                && (idle || busyCheckCount == MAX_BUSY_CHECK_COUNT);
+        boolean isFull = currentBytes >= maxBytes / 100 * FULL_HEAP_PERCENT
+                && currentBytes - liveBytes >= maxBytes / 100 * MIN_GARBAGE_PERCENT;
+        if (isDue || isFull) {
             busyCheckCount = 0;
             fullCollection.run();
             liveBytes = usedBytes.getAsLong();

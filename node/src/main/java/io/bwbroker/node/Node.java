@@ -134,7 +134,7 @@ final class Node {
         // Off by default because G1 bounds its garbage without a full collection; turn it on with the serial collector.
         // See journal/decisions/long-life.md.
         if (new NodeSettings(properties).readBoolean("trimHeap", false)) {
-            HeapTrimmer.scheduleChecks(eventLoop, () -> replica.getStatistics().appliedOffset(), replica::isLagging);
+            HeapTrimmer.scheduleChecks(eventLoop, replica);
         }
     }
 

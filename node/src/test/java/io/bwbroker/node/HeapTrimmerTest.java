@@ -14,7 +14,7 @@ class HeapTrimmerTest {
     private long garbageBytes;
     private long appliedOffset;
     private int collectionCount;
-    private final HeapTrimmer trimmer = new HeapTrimmer(() -> liveBytes + garbageBytes, () -> {
+    private final HeapTrimmer trimmer = new HeapTrimmer(1000 * MIB, () -> liveBytes + garbageBytes, () -> {
         garbageBytes = 0;
         collectionCount++;
     });
@@ -40,6 +40,19 @@ class HeapTrimmerTest {
         runInterval(BUSY_ENTRY_COUNT, 2 * MAX_GARBAGE_BYTES);
         assertThat(collectionCount).isZero();
         runInterval(0, 0);
+        assertThat(collectionCount).isOne();
+    }
+
+    @Test
+    void collectsFullHeapDuringBurstButOnlyIfItHasGarbage() {
+        runInterval(BUSY_ENTRY_COUNT, 780 * MIB);
+        assertThat(collectionCount).isZero();
+
+        liveBytes = 850 * MIB;
+        garbageBytes = 0;
+        for (int i = 0; i < 10; i++) {
+            runInterval(BUSY_ENTRY_COUNT, MIB);
+        }
         assertThat(collectionCount).isOne();
     }
 

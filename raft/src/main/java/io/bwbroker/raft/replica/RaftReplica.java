@@ -179,6 +179,12 @@ public final class RaftReplica implements Replica {
         return proposer.getReadIntervalNanos();
     }
 
+    /** Makes the other members stretch their timeouts, before a pause of the whole process such as a full collection. */
+    public void announcePause() {
+        clock.expectPause();
+        links.broadcastHeartbeat();
+    }
+
     /** Returns whether the state thread has recently stalled, as it does when it is overloaded or starved. */
     public boolean isLagging() {
         return clock.getLocalLagMs() >= ReplicaClock.LAG_UNIT_MS / 2;

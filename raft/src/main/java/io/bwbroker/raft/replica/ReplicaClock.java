@@ -28,6 +28,9 @@ final class ReplicaClock implements Time {
     private static final int MAX_TIMEOUT_FACTOR = 8;
     private static final int MAX_LAG_MS = 2 * MAX_TIMEOUT_FACTOR * LAG_UNIT_MS;
 
+    /** It stretches the default timeouts beyond a pause of 1.5 s. */
+    private static final int EXPECTED_PAUSE_LAG_MS = 5 * LAG_UNIT_MS;
+
     /** The time constant of the lag's exponential decay. */
     private static final double LAG_DECAY_MS = 3000;
 
@@ -93,6 +96,11 @@ final class ReplicaClock implements Time {
     /** Returns the decaying sum of this process's recent stalls. */
     int getLocalLagMs() {
         return (int) localLagMs;
+    }
+
+    /** Raises the lag as repeated stalls would, because this process is about to pause. */
+    void expectPause() {
+        localLagMs = Math.max(localLagMs, EXPECTED_PAUSE_LAG_MS);
     }
 
     /** Records the lag of a member that this one waits for. */

@@ -24,6 +24,17 @@ class BusyMemberTest {
     }
 
     @Test
+    void leaderKeepsItsTermAcrossAnnouncedPause() {
+        ((RaftReplica) group.getProcess(leader).getReplica()).announcePause();
+        group.pauseMember(leader);
+        fixture.scheduler.runFor(1_200);
+        group.resumeMember(leader);
+
+        fixture.commitEntries(20);
+        assertThat(group.getStatus(leader).term()).isEqualTo(term);
+    }
+
+    @Test
     void leaderIsReplacedOnceItsKeepAlivesEnd() {
         int follower = fixture.getFollower(1);
         runLongTurn(List.of(leader));
