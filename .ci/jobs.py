@@ -48,6 +48,8 @@ CORE_COUNTS = {
     "integration/ConsoleIT": 4,
     "integration/DistributionIT": 4,
     "integration/DocumentationIT": 4,
+    # These run one at a time, so their sum could outlast the queue.
+    "*acceptance/test_*upgrade.*": 4,
     "unit/*": 4,
     "image-acceptance/*": 2,
     "*": 3,
