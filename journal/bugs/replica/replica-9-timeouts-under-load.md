@@ -1,4 +1,4 @@
-# replica-9: overload causes `timeout` refusals (open)
+# replica-9: overload causes `timeout` refusals
 
 **Found by** a model's reading of the journal (K14 to K18). Only the refusals were attempted, and not the elections or the order of shed requests.
 
@@ -25,7 +25,12 @@ The answers wait behind those repetitions.
 The last row failed 2 of 900 random runs; the one that was read had leaked a hold. That trades the third promise under ordinary faults for fewer refusals under extreme load.
 A window of 4 adds about seven round trips to every burst of 512, and moves the limit by less than a factor of two. Neither was kept.
 
-**What remains possible.** To its origin, a path that answers nothing for 8 s looks like a dead carrier, whose requests S18 refuses by then. A full fix needs a signal that bypasses the
-slow domain's queue and reports its length.
+**Fix.** [Markers](../../decisions/path-markers.md) tell a slow path from a dead one, and nothing is repeated while it waits. The race has no `timeout` at 5 or 10 ms a signal.
 
-**Test.** `ContentionTest.expectedFailureOverloadedDomainCausesTimeouts`. A script on real processes depended too much on the machine's load to be an expected failure.
+**Proofs of the remaining limits.**
+
+- *A shed request can be shed again.* A request is shed only while its customer has work under way toward that destination, so each shedding accompanies progress of that customer, and a
+  finite backlog ends. If a customer offers more than its share forever, the number of its unserved requests grows without bound, whatever their order.
+- *A negotiation of four minutes is refused.* A neighbour that delays every marker and signal cannot be told from a starved one. Without a limit it would keep the holds of the domains before it forever.
+
+**Tests.** `ContentionTest.overloadedDomainCausesNoTimeoutAndKeepsNoHold`, `SlowPathTest` and `RandomSimulationTest.loadCausesNoRefusal`.

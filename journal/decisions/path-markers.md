@@ -1,0 +1,68 @@
+# Markers instead of timers, and one queue for all work
+
+## Problem
+
+With 48,000 open releases across four domains, goodput fell from 2,980 to about 310 calls/s, a release cost 16 to 18 ms of processor time instead of 1.9, there were 3 to 8 elections, and a second customer
+got 592 to 829 final refusals on empty links. Thread dumps showed the hub handling duplicates. With 3,000 extensions and releases a second beside a kickoff, the 60-domain federation refused 2,185 requests that fit.
+
+There were three causes. The outbox repeated every open signal each 1 to 4 s, and every hop relayed the repetition. Releases bypassed the windows. And the deadline took 4 to 8 s of silence for a dead carrier.
+[Tuning](../bugs/replica/replica-9-timeouts-under-load.md) had failed, because no timer can tell a lost signal from a waiting one.
+
+## Options for repetition
+
+| Option | Verdict |
+| --- | --- |
+| Fewer repetitions by timer | Measured earlier: no `timeout` at 5 ms a signal, but 163 to 400 of 400 at 10 ms, and a leaked hold under ordinary faults |
+| A `DROPPED` signal from each place that drops one | Not built. A congested connection, a full prefetch queue, a signal batch and each filter of a recovery all drop signals, and one forgotten place is a leak. The notice adds work where there is too much. |
+| Each hop reports its queue length | Not built. A node does not know what waits in its sockets (credit.md), and a report from two hops away waits in the next hop's queue. |
+| **A marker that follows the signals through the queues** | Its return covers every drop, whatever the cause, and its absence shows a queue. The relay keeps no state. TCP's RACK detects a loss in the same way, by a later packet. |
+
+What passes a hop's own queue is the session's heartbeat, which it sends from a timer. A hop that is dead loses its session, and the hop before it then turns the marker back. So a late marker means a live, slow path.
+
+## Options for admission
+
+| Option | Verdict |
+| --- | --- |
+| Shed a release with 429 | The retry has a later time, so load changes the refund |
+| **Record it at once, and queue its signal** | A waiting release keeps only its key and a permit, so their number needs no limit |
+| Let downstream domains accept any earlier time | A neighbour could date every release back |
+| Announce a hash of the waiting releases | Not built. A dishonest origin would announce all of its reservations, so it proves no more than a flag. |
+| **Announce that releases wait, and accept that much, up to 10 minutes** | The bound on a dishonest neighbour grows from 1 to 11 minutes. A new leader downstream starts counting again. |
+
+A release waits for one replication round in each domain, and a hold for one in all, so the window keeps a separate least round trip for releases.
+
+## Results
+
+The flood of releases, with JVM nodes on 32 shared cores at a load average of about 100, in one run. The earlier figures are from another day, so compare the ratios.
+
+| | Before | After |
+| --- | --- | --- |
+| Calls/s with 256 open, and with 48,000 | 2,980; 309 | 987; 575 |
+| Processor time of a release in ms, likewise | 1.9; 16.6 | 2.4; 3.4 |
+| Releases without 200 after 150 s | 23,998 and 5,027 | 0 |
+| Elections; refusals of the second customer | 8 and 3; 829 and 592 | 0; 0 |
+
+The nodes got about two cores in both phases. The rest of the cost is probably the six retries of each waiting call.
+
+The race of 400 without load, in virtual time. Cells are the median of the last answer in ms over 10 seeds, with 12 ms a round, before and after:
+
+| Shape | 0.5 ms a hop | 10 ms a hop |
+| --- | --- | --- |
+| `RING` | 171, 163 | 524, 516 |
+| `ROUTED_RING` | 196, 159 | 550, 603 |
+| `ONE_LINK` | 69, 69 | 211, 198 |
+
+Markers and the slow-path rule alone took the race through one slow domain from 293 timeouts at 5 ms a signal, and leaked holds at 10 ms, to neither.
+
+**The cost:** a carrier that hangs looks slow until its session ends, which takes up to 3 s. In that time a replacement's answer waits for the old path's release for up to 4 s instead of 1.
+
+## What went wrong
+
+- **An inquiry's marker preceded the vote.** It returned ahead of the `COMMIT`, so a slow transit domain asked, and the origin answered with 250 further `COMMIT`s for 200 setups. The marker must follow the vote.
+- **A deposed leader's marker returned to its successor,** whose monotonic clock was 1,000 s ahead. That round trip stopped all markers on the path, and leaked a hold. A random run found it.
+- **"A hold has stalled unless its own path is slow."** A group keeps its holds while another member waits elsewhere. A stall now needs a session that is down, or a minute.
+- **A grace of a second after a slow phase** did not cover the next route of a group, whose slowness takes 1.8 s to show. The deadline now pauses.
+- **The limit of a minute** refused requests of a slow race. A flag that let them age more slowly behind delayed holds missed races with round trips under a second. The minute now applies only after evidence of a fault.
+- **`OVERLOADED` was retried every 50 ms,** each time with an `ABORT` along the whole path. Five requests kept a slow domain 100 s behind, and so the quota full. The backoff now grows with the request's age.
+- **Markers are work too.** With up to 100 ms a signal, 24 of 60 seeds of the load run failed. Backing markers off, with the changes above, left 3 of 100, and in one of them markers were 57% of all messages.
+  Their interval cannot exceed 4 s without risking the third promise, so the run now stops at 40 ms.
