@@ -120,7 +120,6 @@ public final class FlowControl {
         }
         if (permit != null) {
             call.attachPermit(permit);
-            call.onTimeout(() -> call.fail(Reply.Kind.OVERLOADED, "the quote took too long; nothing was recorded"));
         }
         return permit;
     }

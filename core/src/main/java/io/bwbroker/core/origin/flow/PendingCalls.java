@@ -139,6 +139,8 @@ public final class PendingCalls {
             Runnable action = timeoutAction;
             if (waiter != null) {
                 fail(Reply.Kind.OVERLOADED, RequestQueue.OVERLOAD_DETAIL);
+            } else if (action == null && permit != null && !permit.isReleased()) {
+                fail(Reply.Kind.OVERLOADED, "the quote took too long; nothing was recorded");
             } else if (action == null || nowMs - startMs >= Limits.CALL_TIMEOUT_MS + BARRIER_TIMEOUT_MS) {
                 fail(Reply.Kind.UNAVAILABLE, "no outcome is known yet; repeat the call");
             } else {
