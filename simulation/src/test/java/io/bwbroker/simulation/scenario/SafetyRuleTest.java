@@ -147,6 +147,7 @@ class SafetyRuleTest {
         startWithRefusingLastDomain();
         scenario.blockCommits("d2");
         ClientCall<Reservation> call = scenario.reserve("r", 6_000);
+        scenario.deliver("d1", "d2", scenario.listSent("d1", "d2", HOLD).getFirst());
         scenario.runForMs(1_000);
         assertThat(scenario.listSent("d2", "d1", REFUSED)).isEmpty();
         assertThat(call.isAnswered()).isFalse();

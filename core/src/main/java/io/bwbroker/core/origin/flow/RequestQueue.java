@@ -134,7 +134,7 @@ public final class RequestQueue {
     }
 
     /** A call in the queue. */
-    final class Waiter {
+    static final class Waiter {
         private final Share share;
         private final PendingCall<?> call;
         private final int weight;
