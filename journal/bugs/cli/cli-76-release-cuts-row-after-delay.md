@@ -10,6 +10,6 @@
 
 **Fix.** The check also applies the moves since the row's `baseline`, as the sync does.
 
-**Limit.** [cli-77](cli-77-release-of-included-extra-time.md).
+**Limit.** [cli-77](../../decisions/feed-segments.md).
 
 **Test.** `SyncIT.releasesNoExtraTimeThatTheRowOfADelayedFeedIncludes`.

@@ -12,6 +12,6 @@ After the release of the match, the interval kept it, and the next revision boug
 **Fix.** The confirmation gives the result of the order "extension, then release". An extension continues a feed whose end has been cut since its arrival. If the feed's first part
 has been released since then, and no earlier primary is booked, that release shrinks the interval again.
 
-**Limit.** [feed-48](feed-48-concurrent-release-of-last-part.md).
+**Limit.** [feed-48](../../decisions/feed-segments.md).
 
 **Test.** `FeedIntentTest`: `releaseOfExtraTimeDuringAFurtherExtensionKeepsTheMatch` and `releaseOfTheMatchSurvivesAnExtensionThatIsCommitting`, which failed first.

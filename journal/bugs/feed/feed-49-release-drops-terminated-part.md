@@ -9,6 +9,6 @@ revision released the backup of the match. A terminated last part was lost in th
 
 **Fix.** The start moves only if no undelivered time precedes the released reservation, and the end only if that reservation reaches it.
 
-**Limit.** The feed does not record why a gap exists. The release of its first or last part still drops an adjacent gap: see [feed-50](feed-50-release-drops-adjacent-gap.md).
+**Limit.** The feed does not record why a gap exists. The release of its first or last part still drops an adjacent gap: see [feed-50](../../decisions/feed-segments.md).
 
 **Test.** `FeedIntentTest.releaseOfExtraTimeKeepsTheTimeOfATerminatedPartBesideIt`.

@@ -1334,6 +1334,19 @@ components:
         backup_source: {type: string, description: "Present if the backup has its own, as are the next two."}
         backup_destination: {type: string}
         backup_mbps: {type: integer, format: int64}
+        segments:
+          type: array
+          description: The time that the customer's calls ask for, by leg and start. Empty once the feed is released.
+          items:
+            type: object
+            additionalProperties: true
+            required: [role, kind, start, end]
+            properties:
+              role: {type: string, enum: [primary, backup]}
+              kind: {type: string, enum: [main, extra]}
+              request_id: {type: string, description: "The ID that stands for this extra time. It can be absent if the previous release has moved the feed."}
+              start: {$ref: "#/components/schemas/Time"}
+              end: {$ref: "#/components/schemas/Time"}
         path: {type: array, items: {type: string}, description: "Present if the customer has fixed the primary's links."}
         uncertain: {type: boolean, description: "Only in a listing: a commit that continues the feed, or that a recovery repeats, is under way."}
         max_price_micros: {type: integer, format: int64}

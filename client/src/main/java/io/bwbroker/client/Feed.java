@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param startShiftS the sum of the seconds by which revisions have changed {@code start}; null if the origin does not report it
  * @param movedS the part of {@code startShiftS} by which they have also changed {@code end}
  * @param backupSource null unless the backup has its own, as are {@code backupDestination} and {@code backupMbps}
+ * @param segments by leg and then by start; empty if the origin does not report them
  * @param path the links that the customer has fixed for the primary; empty if the origin routes
  * @param maxPriceMicros limits the price of each reservation of the feed
  * @param retainedLabels the {@code book.} labels that a replacement of all labels has removed, or null
@@ -43,6 +44,7 @@ public record Feed(
         @Nullable String backupSource,
         @Nullable String backupDestination,
         @Nullable Long backupMbps,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<FeedSegment> segments,
         List<String> path,
         @Nullable Long maxPriceMicros,
         @Nullable Integer reroutePercent,

@@ -118,7 +118,8 @@ public final class ReleaseCommand extends CustomerCommand {
             }
             return present;
         }
-        if (present.isBooked() && versions.size() > 1 && startsAfterRow(named) && isIncludedInRow(origin, named)) {
+        Feed feed = origin.getFeed(named.feedId()).orElseThrow();
+        if (isExtraTime(feed, versions) && isIncludedInRow(feed, named)) {
             throw new CommandException(
                     "nothing was released, because the feed ends with its row, so %s is no extra time any more. To shorten the feed, edit the row"
                             .formatted(requestId));
@@ -133,6 +134,22 @@ public final class ReleaseCommand extends CustomerCommand {
                 .filter(version -> !Lookups.isMadeByOrigin(version))
                 .findFirst()
                 .orElse(named);
+    }
+
+    /** Returns whether {@code feed} has extra time under the ID of one of {@code versions}. */
+    private static boolean isExtraTime(Feed feed, List<Reservation> versions) {
+        List<String> requestIds = Lists.transform(versions, Reservation::requestId);
+        if (feed.segments().stream().anyMatch(segment -> requestIds.contains(segment.requestId()))) {
+            return true;
+        }
+        // The previous release reports no segments, and has stored no ID for some.
+        return (feed.segments().isEmpty()
+                        || feed.segments().stream()
+                                .anyMatch(segment -> segment.kind().equals("extra") && segment.requestId() == null))
+                && versions.size() > 1
+                && versions.getLast().isBooked()
+                && startsAfterRow(versions.getFirst())
+                && !feed.changedBy().matches("release-\\d+");
     }
 
     /** Tells extra time from a backup. A replaced {@code reservation} keeps the row of that time in its labels. */
@@ -150,15 +167,10 @@ public final class ReleaseCommand extends CustomerCommand {
                         .anyMatch(part -> part.start().equals(label.start())));
     }
 
-    /**
-     * Returns whether the leg of {@code extension} has exactly its row's times, apart from moves, although the origin may still count some as extra time.
-     * After the origin's own release of extra time, a repetition has no effect.
-     */
-    private static boolean isIncludedInRow(BrokerClient origin, Reservation extension) {
-        Feed feed = origin.getFeed(extension.feedId()).orElseThrow();
+    /** Returns whether the leg of {@code extension} has exactly its row's times, apart from moves. */
+    private static boolean isIncludedInRow(Feed feed, Reservation extension) {
         List<Reservation> parts = listLegParts(feed, extension);
         return !parts.isEmpty()
-                && !feed.changedBy().matches("release-\\d+")
                 && RowLabel.parseLabel(feed.mergeLabels()).stream()
                         .flatMap(label -> Stream.concat(
                                         Stream.of(Shift.ZERO),

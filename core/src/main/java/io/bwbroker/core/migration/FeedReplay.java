@@ -4,6 +4,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import io.bwbroker.core.model.feed.FeedEditor;
 import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.RecoveredIntents;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.proto.Reservation;
 import java.util.ArrayList;
@@ -137,6 +138,9 @@ public final class FeedReplay {
         Reservation old = assignedById.get(row.getRequest().getReplaces());
         if (old != null && feed.feed().getRequestIdsList().contains(old.getRequestId())) {
             editor.putReservation(old);
+        }
+        if (member.hasIntent()) {
+            new RecoveredIntents(editor).applyMemberIntent(member);
         }
         putFeed(editor.addMember(member, old).buildState());
     }

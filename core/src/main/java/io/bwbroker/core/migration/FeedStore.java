@@ -32,6 +32,9 @@ public interface FeedStore {
     @Nullable
     Feed findRow(String customer, String feedId);
 
+    /** Returns the last replacement that the origin has made of {@code first}, even a released one, or else {@code first}. */
+    Reservation findLastVersion(Reservation first);
+
     FeedState getFeed(Reservation member);
 
     LogRecord.Builder createRecord(FeedState feed, Event cause);

@@ -19,6 +19,8 @@ public final class LegacyDeposits {
     /** Returns {@code settings} with the field that they omit, as the recovered reservations have left it in {@code rebuilt}. */
     public static Feed completeFeed(Feed settings, Feed rebuilt) {
         Feed.Builder row = settings.toBuilder().clearPrimaryConstraints();
+        // LegacySegments derives them again, because further reservations may return.
+        row.getIntentBuilder().clearSegments();
         return (rebuilt.hasPrimaryConstraints() ? row.setPrimaryConstraints(rebuilt.getPrimaryConstraints()) : row)
                 .build();
     }

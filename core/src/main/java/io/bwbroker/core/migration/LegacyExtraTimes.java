@@ -1,15 +1,17 @@
 package io.bwbroker.core.migration;
 
 import io.bwbroker.core.api.InvalidInputException;
-import io.bwbroker.core.model.feed.FeedEditor;
 import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.LegSegments;
 import io.bwbroker.core.model.feed.NamedPart;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.Event;
+import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedChange;
+import io.bwbroker.proto.FeedSegment;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.Reservation;
 import java.util.ArrayList;
@@ -23,17 +25,36 @@ import org.jspecify.annotations.Nullable;
 /** Finds and checks the interval of extra time that a {@link LegacyMove} has moved. */
 public record LegacyExtraTimes(FeedStore feeds, LeaderLog log) {
     /**
-     * Makes a booked reservation list the extra time {@code named}, which none lists, if such a move has left it in {@code feed}.
+     * Stores the segment of {@code named} if such a move has left it unrecorded, and checks it.
      *
-     * @throws InvalidInputException if that time cannot be determined
+     * @throws InvalidInputException for {@code field}, if a change of that time could affect other time
      */
-    public void restoreEntries(FeedState feed, Reservation named) {
-        if (named.hasExtraTimes() || !feed.hasRemainingTime(feeds.getNowS())) {
+    public void resolveInterval(String field, Reservation named) {
+        if (named.hasSegment() || !Reservations.wasConfirmed(named) || !Reservations.isExtraTime(named)) {
             return;
         }
+        FeedState feed = feeds.getFeed(named);
+        if (!feed.hasRemainingTime(feeds.getNowS()) || feed.feed().getDeleted()) {
+            return;
+        }
+        if (!Reservations.isUnreleased(named)
+                && LegSegments.listExtraTime(feed.getIntent(), named).isEmpty()) {
+            if (LegacySegments.mayBeInOverflow(feed.getIntent(), named)) {
+                throw createUnknownIntervalError(field, named);
+            }
+            if (!named.hasExtraTimes()) {
+                restoreSegments(field, feed, named);
+            }
+        }
+        if (!named.hasExtraTimes()) {
+            checkInterval(field, feeds.getFeed(named), named);
+        }
+    }
+
+    private void restoreSegments(String field, FeedState feed, Reservation named) {
         String customer = named.getCustomer();
-        Reservation last = findLastVersion(named);
-        Group group = last.hasGroupRelease() && !last.hasExtraTimes()
+        Reservation last = feeds.findLastVersion(named);
+        Group group = last.hasGroupRelease() && !recordsExtraTime(last)
                 ? log.findGroup(StoreKeys.createGroupKey(
                         customer, last.getGroupRelease().getGroupId()))
                 : null;
@@ -54,47 +75,55 @@ public record LegacyExtraTimes(FeedStore feeds, LeaderLog log) {
         Map<String, Reservation> firstById = new HashMap<>();
         for (Reservation old : listLeg(named, group.getReleasedRequestIdsList())) {
             Reservation first = feeds.findReservation(customer, Reservations.getOriginalId(old));
-            if (first != null && NamedPart.isExtraTime(first)) {
+            if (first != null && Reservations.isExtraTime(first)) {
                 firstById.put(old.getRequestId(), first);
             }
         }
         boolean isLastChange =
                 feed.feed().getChangedBy().equals(Revisions.getRevisionId(change.getRevision(), group.getGroupId()))
-                        && feed.getIntent().equals(change.getIntent())
+                        && feed.getIntent().toBuilder().clearSegments().build().equals(change.getIntent())
                         && change.getIntent().getShiftS() == 0
-                        && booked.stream().noneMatch(Reservation::hasExtraTimes);
+                        && booked.stream().noneMatch(LegacyExtraTimes::recordsExtraTime);
         // Otherwise a part that was terminated at either end of the leg cannot be told from a change of the duration.
         boolean keepsDuration =
                 !change.getRevision().hasEndS() && !change.getRevision().hasDurationS();
-        List<Reservation> adopters = isLastChange && keepsDuration ? move.listAdopters(booked, firstById) : null;
-        if (adopters == null || adopters.stream().anyMatch(this::replacesExtraTime)) {
-            throw createUnknownIntervalError("request_id", named);
+        List<FeedSegment> segments = isLastChange && keepsDuration ? move.listExtraTime(booked, firstById) : null;
+        LegSegments leg = new LegSegments(feed.getIntent(), named.getLegId());
+        if (segments == null
+                || segments.stream()
+                        .flatMap(segment -> leg.listWithin(LegSegments.getTime(segment)).stream())
+                        .anyMatch(LegSegments::isExtraTime)) {
+            throw createUnknownIntervalError(field, named);
         }
-        if (!adopters.isEmpty()) {
-            FeedEditor editor = new FeedEditor(feed);
-            adopters.forEach(editor::putReservation);
-            log.append(feeds.createRecord(editor.getState(), Event.getDefaultInstance()));
+        if (!segments.isEmpty()) {
+            segments.forEach(leg::putSegment);
+            Feed.Builder row = feed.feed().toBuilder();
+            row.getIntentBuilder().putSegments(named.getLegId(), leg.toList());
+            log.append(feeds.createRecord(new FeedState(row.build(), feed.reservations()), Event.getDefaultInstance()));
         }
     }
 
-    /**
-     * Checks that the time which {@code named} resolves to is where the revisions of its feed have moved that extra time.
-     *
-     * @throws InvalidInputException for {@code field}, if a change of that time could affect other time
-     */
-    public void checkInterval(String field, Reservation named) {
-        if (named.hasExtraTimes() || !Reservations.wasConfirmed(named) || !NamedPart.isExtraTime(named)) {
+    /** Requires that the undelivered segment of {@code named} is where the revisions have moved its time. Its end may have been cut. */
+    private void checkInterval(String field, FeedState feed, Reservation named) {
+        List<FeedSegment> segments = LegSegments.listExtraTime(feed.getIntent(), named);
+        if (segments.isEmpty()) {
             return;
         }
-        long nowS = feeds.getNowS();
-        FeedState feed = feeds.getFeed(named);
-        NamedPart part = NamedPart.resolve(feed, named);
-        if (feed.hasRemainingTime(nowS)
-                && !feed.feed().getDeleted()
-                && Reservations.isUnreleased(part.present())
-                && !part.matchesShift(feed, feed.getIntent().getShiftS() + sumUnrecordedShiftsS(feed, named), nowS)) {
+        long shiftS = feed.getIntent().getShiftS() + sumUnrecordedShiftsS(feed, named);
+        long minStartS = Math.max(feeds.getNowS(), feed.getIntent().getStartS());
+        long expectedStartS = Math.max(minStartS, named.getStartS() + shiftS);
+        long actualStartS = Math.max(minStartS, segments.getFirst().getStartS());
+        // Only a change that has recorded the extra time can have cut its start.
+        boolean mayLackStart = shiftS == feed.getIntent().getShiftS()
+                || NamedPart.resolve(feed, named, feeds.getNowS()).present().hasExtraTimes();
+        if (segments.getLast().getEndS() > named.getEndS() + shiftS
+                || (mayLackStart ? actualStartS < expectedStartS : actualStartS != expectedStartS)) {
             throw createUnknownIntervalError(field, named);
         }
+    }
+
+    private static boolean recordsExtraTime(Reservation reservation) {
+        return reservation.hasExtraTimes() || reservation.hasSegment();
     }
 
     /** Sums the revisions from the arrival of {@code named} to the first one that has recorded a {@code shift_s}. */
@@ -106,7 +135,10 @@ public record LegacyExtraTimes(FeedStore feeds, LeaderLog log) {
             if (group == null || change == null) {
                 continue;
             }
-            if (change.getIntent().getShiftS() != 0) {
+            if (change.getIntent().getShiftS() != 0
+                    || group.getRequestIdsList().stream()
+                            .map(id -> feeds.findReservation(named.getCustomer(), id))
+                            .anyMatch(member -> member != null && member.hasSegment())) {
                 break;
             }
             shiftS += createMove(group, change, named).estimateShiftS(change.getRevision());
@@ -132,12 +164,6 @@ public record LegacyExtraTimes(FeedStore feeds, LeaderLog log) {
                 .toList();
     }
 
-    /** The list of such an {@code adopter} would lack the extra time of its own chain, which would then count as released. */
-    private boolean replacesExtraTime(Reservation adopter) {
-        Reservation first = feeds.findReservation(adopter.getCustomer(), adopter.getOriginalRequestId());
-        return first != null && NamedPart.isExtraTime(first);
-    }
-
     private LegacyMove createMove(Group group, FeedChange change, Reservation named) {
         List<Reservation> members = listLeg(named, group.getRequestIdsList());
         List<Reservation> ended = new ArrayList<>(listLeg(named, group.getReleasedRequestIdsList()));
@@ -160,16 +186,6 @@ public record LegacyExtraTimes(FeedStore feeds, LeaderLog log) {
                 .filter(change -> change.getFeedId().equals(Reservations.getFeedId(member)))
                 .findFirst()
                 .orElse(null);
-    }
-
-    private Reservation findLastVersion(Reservation first) {
-        Reservation last = first;
-        for (Reservation next = first;
-                next != null && Reservations.getOriginalId(next).equals(Reservations.getOriginalId(first));
-                next = feeds.findReservation(first.getCustomer(), next.getReplacedBy())) {
-            last = next;
-        }
-        return last;
     }
 
     private List<Reservation> listLeg(Reservation named, List<String> requestIds) {

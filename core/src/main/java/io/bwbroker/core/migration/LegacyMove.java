@@ -1,17 +1,13 @@
 package io.bwbroker.core.migration;
 
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
-import io.bwbroker.core.model.feed.ExtraTimes;
 import io.bwbroker.core.model.feed.Reservations;
-import io.bwbroker.proto.ExtraTime;
+import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.FeedSegment;
 import io.bwbroker.proto.Reservation;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -54,19 +50,19 @@ public record LegacyMove(FeedIntent intent, List<Reservation> members, List<Rese
         boolean changesEnd = bounds.getMax() >= intent.getEndS()
                 || members.stream().anyMatch(member -> member.getEndS() == intent.getEndS());
         long oldEndS = ended.isEmpty() ? bounds.getMin() : bounds.getMax();
-        return ExtraTimes.computeShiftS(
+        return Revisions.computeShiftS(
                 changesStart ? intent.getStartS() - bounds.getMin() : 0,
                 changesEnd ? intent.getEndS() - oldEndS - revision.getExtendS() : 0);
     }
 
     /**
-     * Returns the reservations of {@code booked} that carry released extra time, with its entries. Returns null if the leg had gaps or
+     * Returns the segments of the extra time whose reservations the revision has released. Returns null if the leg had gaps or
      * overlaps, also at its ends, so that its old interval is unknown. The revision must have kept the feed's duration.
      *
      * @param booked the leg, which no later change may have altered
      * @param firstById the first version of each released extension, by the request ID of its last version
      */
-    public @Nullable List<Reservation> listAdopters(List<Reservation> booked, Map<String, Reservation> firstById) {
+    public @Nullable List<FeedSegment> listExtraTime(List<Reservation> booked, Map<String, Reservation> firstById) {
         Set<String> boughtIds =
                 members.stream().map(Reservations::getOriginalId).collect(Collectors.toSet());
         List<Reservation> oldParts = new ArrayList<>(ended);
@@ -83,8 +79,8 @@ public record LegacyMove(FeedIntent intent, List<Reservation> members, List<Rese
         if (shiftS != intent.getEndS() - oldParts.getLast().getEndS()) {
             return null;
         }
-        Map<String, Reservation> adoptersById = new LinkedHashMap<>();
-        for (Reservation old : oldParts.reversed()) {
+        List<FeedSegment> segments = new ArrayList<>();
+        for (Reservation old : oldParts) {
             Reservation first = firstById.get(old.getRequestId());
             if (first == null) {
                 continue;
@@ -92,22 +88,12 @@ public record LegacyMove(FeedIntent intent, List<Reservation> members, List<Rese
             if (first.getStartS() != old.getStartS() || first.getEndS() != old.getEndS()) {
                 return null;
             }
-            RangeSet<Long> time = TreeRangeSet.create(
-                            List.of(Range.closedOpen(old.getStartS() + shiftS, old.getEndS() + shiftS)))
-                    .subRangeSet(Range.closedOpen(intent.getStartS(), intent.getEndS()));
-            booked.reversed().stream()
-                    .filter(part -> time.intersects(Range.closedOpen(part.getStartS(), part.getEndS())))
-                    .findFirst()
-                    .ifPresent(part -> adoptersById.put(
-                            part.getRequestId(),
-                            ExtraTimes.addEntry(
-                                    adoptersById.getOrDefault(part.getRequestId(), part),
-                                    first,
-                                    ExtraTime.newBuilder()
-                                            .setStartS(time.span().lowerEndpoint())
-                                            .setEndS(time.span().upperEndpoint())
-                                            .build())));
+            segments.add(FeedSegment.newBuilder()
+                    .setRequestId(first.getRequestId())
+                    .setStartS(old.getStartS() + shiftS)
+                    .setEndS(old.getEndS() + shiftS)
+                    .build());
         }
-        return List.copyOf(adoptersById.values());
+        return segments;
     }
 }

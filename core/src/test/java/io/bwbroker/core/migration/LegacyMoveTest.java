@@ -2,10 +2,8 @@ package io.bwbroker.core.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bwbroker.core.model.feed.FeedState;
-import io.bwbroker.core.model.feed.NamedPart;
-import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedIntent;
+import io.bwbroker.proto.FeedSegment;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import java.util.List;
@@ -28,13 +26,13 @@ class LegacyMoveTest {
     void extraTimeFollowsTheMove(long startS) {
         LegacyMove move = createMove(startS, startS + 3_000, MATCH);
 
-        List<Reservation> adopters = move.listAdopters(move.members(), Map.of("extra", EXTRA));
-
         assertThat(move.hasMoved(EXTRA)).isTrue();
-        assertThat(NamedPart.resolve(new FeedState(Feed.getDefaultInstance(), adopters), EXTRA))
-                .returns("moved", part -> part.present().getRequestId())
-                .returns(startS + 2_000, NamedPart::startS)
-                .returns(startS + 3_000, NamedPart::endS);
+        assertThat(move.listExtraTime(move.members(), Map.of("extra", EXTRA)))
+                .containsExactly(FeedSegment.newBuilder()
+                        .setRequestId("extra")
+                        .setStartS(startS + 2_000)
+                        .setEndS(startS + 3_000)
+                        .build());
     }
 
     @Test
@@ -47,7 +45,7 @@ class LegacyMoveTest {
         LegacyMove move =
                 createMove(50_000, 53_000, MATCH.toBuilder().setStartS(11_000).build());
 
-        assertThat(move.listAdopters(move.members(), Map.of("extra", EXTRA))).isNull();
+        assertThat(move.listExtraTime(move.members(), Map.of("extra", EXTRA))).isNull();
     }
 
     @Test
@@ -55,7 +53,7 @@ class LegacyMoveTest {
         LegacyMove move =
                 createMove(50_000, 53_000, MATCH.toBuilder().setEndS(11_000).build());
 
-        assertThat(move.listAdopters(move.members(), Map.of("extra", EXTRA))).isNull();
+        assertThat(move.listExtraTime(move.members(), Map.of("extra", EXTRA))).isNull();
     }
 
     private static LegacyMove createMove(long startS, long endS, Reservation match) {

@@ -3,12 +3,14 @@ package io.bwbroker.node.documents;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.bwbroker.core.model.feed.FeedLabels;
 import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.LegSegments;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.node.json.Json;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedLeg;
+import io.bwbroker.proto.FeedSegment;
 import io.bwbroker.proto.FeedStatus;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Reservation;
@@ -39,6 +41,7 @@ public final class FeedDocuments {
                     "backup_",
                     new TreeMap<>(intent.getBackupsMap()).firstEntry().getValue());
         }
+        writeSegments(json, state);
         Reservation primary = state.findLast("");
         if (primary != null && Reservations.isOnFixedPath(primary)) {
             Json.writeStrings(
@@ -123,6 +126,23 @@ public final class FeedDocuments {
             ReservationDocuments.writeQuote(json, member);
             ReservationDocuments.writeRole(json, member);
         });
+    }
+
+    private static void writeSegments(JsonGenerator json, FeedState state) throws IOException {
+        FeedIntent intent = state.getIntent();
+        json.writeArrayFieldStart("segments");
+        for (String legId : state.feed().getReleased() ? List.<String>of() : LegSegments.listLegIds(intent)) {
+            for (FeedSegment segment : LegSegments.listSegments(intent, legId)) {
+                json.writeStartObject();
+                json.writeStringField("role", legId.isEmpty() ? "primary" : "backup");
+                json.writeStringField("kind", LegSegments.isExtraTime(segment) ? "extra" : "main");
+                Json.writeUnlessEmpty(json, "request_id", segment.getRequestId());
+                Json.writeTime(json, "start", segment.getStartS());
+                Json.writeTime(json, "end", segment.getEndS());
+                json.writeEndObject();
+            }
+        }
+        json.writeEndArray();
     }
 
     private static void writeLeg(JsonGenerator json, String prefix, FeedLeg leg) throws IOException {

@@ -7,10 +7,10 @@ import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.proto.Event;
-import io.bwbroker.proto.ExtraTime;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedLeg;
+import io.bwbroker.proto.FeedSegment;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.simulation.federation.Envelope;
 import java.util.Comparator;
@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /** Checks the extensions, releases and events of one origin's feeds. Of a feed's row it trusts only the intent and the release. */
@@ -112,9 +111,10 @@ final class FeedChecker {
                 checkExtension(reservation);
             } else if (!reservation.getRequestedReplaces().isEmpty()
                     || (reservation.getRequest().hasReplaces()
-                            && reservation.getOriginalRequestId().isEmpty()
+                            && !reservation.hasIntent()
+                            && !reservation.getRequest().getReroute()
                             && getReservation(reservation.getRequest().getReplaces())
-                                    .hasExtraTimes())) {
+                                    .hasSegment())) {
                 checkIndirectReplacement(reservation);
             }
         }
@@ -150,15 +150,32 @@ final class FeedChecker {
                     ? named.getStartS()
                     : feedStartS;
         }
-        if (!named.getExtraTimes().getMerged() && findOwnExtraTime(named).isPresent()) {
+        String segmentId = named.getSegment().getRequestId();
+        if (!segmentId.isEmpty()) {
             if (!Reservations.isUnreleased(old)) {
                 // No extra time is left to count from, so the request must be refused.
                 obsoleteRequestIds.add(replacement.getRequestId());
                 return;
             }
-            startS = findOwnExtraTime(old).map(time -> time.getStartS() + intent.getShiftS()).stream()
-                    .reduce(startS, Math::max);
-            long endS = startS > old.getStartS() ? findExtraEndS(old) + intent.getShiftS() : old.getEndS();
+            List<FeedSegment> segments = intent.getSegmentsOrThrow(named.getLegId()).getEntriesList().stream()
+                    .filter(segment -> segment.getRequestId().equals(segmentId))
+                    .toList();
+            // A replacement of another part may have overwritten the segment, and the ID then stands for its
+            // reservation.
+            boolean isOverlapped = listMembers(old.getFeedId()).stream()
+                    .anyMatch(other -> Reservations.isUnreleased(other)
+                            && !other.getRequestId().equals(old.getRequestId())
+                            && other.getLegId().equals(old.getLegId())
+                            && Reservations.overlap(other, old));
+            if (isOverlapped
+                    && replacement.getEndS()
+                            == RequestChecker.computeEndS(replacement.getRequest(), startS, old.getEndS())) {
+                return;
+            }
+            if (!segments.isEmpty()) {
+                startS = segments.getFirst().getStartS();
+            }
+            long endS = segments.isEmpty() ? old.getEndS() : segments.getLast().getEndS();
             if (endS != old.getEndS()) {
                 verify(
                         RequestChecker.computeEndS(replacement.getRequest(), startS, endS) == endS
@@ -179,25 +196,6 @@ final class FeedChecker {
                 "%s does not count its time from start_s=%s",
                 replacement,
                 startS);
-    }
-
-    /** Returns the unshifted end of the own extra time of {@code holder}. A later extension of the leg takes over the time that it buys. */
-    private long findExtraEndS(Reservation holder) {
-        ExtraTime own = findOwnExtraTime(holder).orElseThrow();
-        return listMembers(holder.getFeedId()).stream()
-                .filter(other -> Reservations.isUnreleased(other)
-                        && other.getLegId().equals(holder.getLegId())
-                        && (other.getArrivalMs() > holder.getArrivalMs() || other.getStartS() >= holder.getEndS()))
-                .flatMap(other -> other.getExtraTimes().getEntriesList().stream())
-                .filter(later -> later.getEndS() > own.getStartS())
-                .mapToLong(ExtraTime::getStartS)
-                .reduce(own.getEndS(), Math::min);
-    }
-
-    private static Optional<ExtraTime> findOwnExtraTime(Reservation reservation) {
-        return reservation.getExtraTimes().getEntriesList().stream()
-                .filter(time -> !time.hasChainHash())
-                .findFirst();
     }
 
     private Reservation getReservation(String requestId) {
@@ -315,7 +313,9 @@ final class FeedChecker {
                     .filter(part -> part.getStartS() <= timeS
                             && timeS < part.getEndS()
                             && !hasOutage(part, timeS, timeS + 1)
-                            && Reservations.hasSites(part, FeedState.getLeg(intent, part.getLegId())))
+                            && Reservations.hasSites(part, FeedState.getLeg(intent, part.getLegId()))
+                            && part.getMbps()
+                                    >= FeedState.getLeg(intent, part.getLegId()).getMbps())
                     .toList();
             if (working.isEmpty()) {
                 return Feed.Health.IMPAIRED;

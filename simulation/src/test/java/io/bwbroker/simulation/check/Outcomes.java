@@ -50,12 +50,6 @@ public final class Outcomes {
                 .clearBackups();
         outcome.getHopsBuilderList()
                 .forEach(hop -> hop.clearCreditMicros().clearCreditPresumed().clearReleasedAtS());
-        // It can adopt the extra time of a reservation that has ended.
-        outcome.getExtraTimesBuilder()
-                .clearEntries()
-                .addAllEntries(reservation.getExtraTimes().getEntriesList().stream()
-                        .filter(entry -> !entry.hasChainHash())
-                        .toList());
         return outcome.build();
     }
 }

@@ -5,6 +5,7 @@ import static io.bwbroker.simulation.scenario.FeedScenario.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.model.ledger.Requests;
+import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.GroupStatus;
@@ -14,11 +15,13 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.WriteOffResult;
+import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.check.ClientCall;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only a call that names a time, backup, path, price limit or label changes it. */
@@ -104,9 +107,8 @@ class FeedIntentTest {
         assertInterval(START_S, END_S + 3_600);
     }
 
-    /** feed-50: the interval should end with {@code first}. */
     @Test
-    void expectedFailureReleaseOfTheLastPartDropsATerminatedPartBeforeIt() {
+    void releaseOfTheLastPartKeepsATerminatedPartBeforeIt() {
         feeds.reserve("feed", createRequest().setPath(createPath("a")));
         feeds.extend("first", "feed");
         feeds.extend("second", "feed");
@@ -114,12 +116,11 @@ class FeedIntentTest {
 
         scenario.release("second");
 
-        assertInterval(START_S, END_S);
+        assertInterval(START_S, END_S + 1_800);
     }
 
-    /** feed-48: the interval should start at the end of {@code extra}. */
     @Test
-    void expectedFailureIntervalKeepsALaterPartThatIsReleasedDuringAnExtension() {
+    void releaseOfTheOnlyLaterPartSurvivesAnExtensionThatIsCommitting() {
         feeds.reserve("feed", createRequest());
         feeds.extend("extra", "feed");
         scenario.release("feed");
@@ -127,7 +128,96 @@ class FeedIntentTest {
 
         releaseDuringRevision("extra", FeedRevision.newBuilder().setExtendS(600));
 
-        assertInterval(END_S, END_S + 2_400);
+        assertInterval(END_S + 1_800, END_S + 2_400);
+    }
+
+    @Test
+    void feedIsReleasedIfItsPrimaryAndItsBackupAreReleasedAtOnce() {
+        reserveWithBackup();
+        scenario.dropTypes(Signal.Type.COMMITTED);
+        ClientCall<GroupStatus> call = scenario.client.callBroker(
+                scenario.getLeader("d0"),
+                "group",
+                (broker, callback) -> broker.reserveGroup(
+                        CheckedClient.CUSTOMER,
+                        "group",
+                        Map.of("other", createRequest().build()),
+                        Map.of(
+                                "feed",
+                                FeedRevision.newBuilder().setBackup(false).build()),
+                        callback));
+        scenario.runUntilSettled();
+        scenario.release("feed").getValue();
+        scenario.dropTypes();
+        feeds.awaitReply(call).getValue();
+
+        assertThat(feeds.getFeed().feed().getReleased()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backupOutlastsTheReleaseOfBothLegsRunningExtraTime(boolean isPrimaryFirst) {
+        feeds.reserve("feed", createRequest().clearStartS().setDurationS(10));
+        feeds.revise(FeedRevision.newBuilder().setBackup(true));
+        feeds.revise(FeedRevision.newBuilder().setExtendS(600));
+        List<String> requestIds = List.of("feed:r1", "feed:backup:r1");
+
+        for (String requestId : isPrimaryFirst ? requestIds : requestIds.reversed()) {
+            scenario.runForMs(15_000);
+            scenario.release(requestId).getValue();
+        }
+        feeds.revise(FeedRevision.newBuilder().setExtendS(600));
+
+        assertThat(feeds.listLive(true)).hasSize(1);
+    }
+
+    @Test
+    void feedIsImpairedWhileAPartLacksItsBandwidth() {
+        feeds.reserve("feed", createRequest());
+        feeds.extend("extra", "feed");
+
+        feeds.reserve("wide", createReplacement("feed").setMbps(8_000));
+
+        assertThat(feeds.getHealth()).isEqualTo(Feed.Health.IMPAIRED);
+    }
+
+    @Test
+    void releaseOfAWiderMatchLeavesTheBandwidthOfTheExtraTime() {
+        feeds.reserve("feed", createRequest());
+        Reservation extension = feeds.extend("extra", "feed");
+        feeds.reserve("wide", createReplacement("feed").setMbps(8_000));
+
+        scenario.release("wide").getValue();
+
+        assertThat(feeds.getFeed().getIntent().getPrimary().getMbps()).isEqualTo(1_000);
+        assertThat(feeds.getHealth()).isEqualTo(Feed.Health.OK);
+        feeds.revise(FeedRevision.newBuilder().setExtendS(600));
+        assertThat(feeds.listLive(false).getFirst().getRequestId()).isEqualTo(extension.getRequestId());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 0", "0, 1000"})
+    void reroutePercentOfAnExtensionAppliesToItAlone(int feedPercent, int extensionPercent) {
+        String linkId = feeds.reserve("feed", createRequest().setReroutePercent(feedPercent))
+                .getPath(0);
+        feeds.reserve(
+                "extra",
+                ReservationRequest.newBuilder()
+                        .setExtendedRequestId("feed")
+                        .setDurationS(600)
+                        .setReroutePercent(extensionPercent));
+        feeds.setRateFactor(linkId.equals("a") ? "b" : "a", 2);
+
+        feeds.cutLink(linkId);
+        scenario.runForMs(3_000);
+
+        assertThat(feeds.getFeed().feed().getReroutePercent()).isEqualTo(feedPercent);
+        assertThat(feeds.listLive(false))
+                .extracting(part -> part.getRequest().getReroute())
+                .containsExactly(feedPercent > 0, extensionPercent > 0);
+        feeds.revise(FeedRevision.newBuilder().setReroutePercent(1_000));
+        scenario.runForMs(5_000);
+        assertThat(feeds.getHealth()).isEqualTo(Feed.Health.OK);
     }
 
     @Test
@@ -237,6 +327,26 @@ class FeedIntentTest {
 
         assertThat(feeds.getFeed().getIntent().getEndS()).isEqualTo(releasedAtS);
         assertThat(feeds.extend("again", "feed").getStartS()).isEqualTo(releasedAtS);
+    }
+
+    @Test
+    void revisionEndsRunningExtraTimeButNotTheMatchInThePast() {
+        long endS = feeds.reserve("feed", createRequest().clearStartS().setDurationS(10))
+                .getEndS();
+        feeds.revise(FeedRevision.newBuilder().setBackup(true).setExtendS(600));
+        scenario.runForMs(30_000);
+
+        assertThat(feeds.awaitReply(feeds.startRevision(
+                                "early",
+                                FeedRevision.newBuilder().setEndS(endS - 1).build()))
+                        .getReply())
+                .asString()
+                .contains("INVALID", "already ended");
+        feeds.tryRevision(FeedRevision.newBuilder().setEndS(endS));
+
+        assertThat(feeds.getFeed().getState(feeds.getNowS())).isEqualTo("ended");
+        assertThat(feeds.getFeed().getIntent().getEndS()).isBetween(endS + 20, feeds.getNowS());
+        assertThat(feeds.getFeed().listLive(feeds.getNowS())).isEmpty();
     }
 
     @Test

@@ -202,22 +202,37 @@ class NamedPartTest {
     }
 
     @Test
-    void releaseOfExtraTimeBeyondTheListedOnesIsRejected() {
+    void everyExtensionKeepsItsIdAfterAMoveHasMergedThem() {
         feeds.reserve("feed", createRequest());
         for (int index = 0; index < 34; index++) {
             feeds.extend("extra" + index, "feed");
         }
-        feeds.revise(FeedRevision.newBuilder().setStartS(START_S + 2 * 86_400));
-        long endS = feeds.getFeed().getIntent().getEndS();
+        long startS = START_S + 2 * 86_400;
+        feeds.revise(FeedRevision.newBuilder().setStartS(startS));
 
-        for (String requestId : List.of("extra33", "extra33", "extra2", "extra2")) {
+        for (String requestId : List.of("extra33", "extra33", "extra0", "extra0")) {
             feeds.awaitReply(feeds.scenario.release(requestId)).getValue();
         }
-        for (String requestId : List.of("extra0", "extra1")) {
-            assertThat(RestoreTest.getFailureKind(feeds.awaitReply(feeds.scenario.release(requestId))))
-                    .isEqualTo(Reply.Kind.INVALID);
-        }
-        assertThat(feeds.getFeed().getIntent().getEndS()).isEqualTo(endS - 1_800);
+
+        assertThat(feeds.listLive(false))
+                .extracting(part -> List.of(part.getStartS() - startS, part.getEndS() - startS))
+                .containsExactly(List.of(0L, 3_600L), List.of(5_400L, 3_600L + 33 * 1_800));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-600, -1_800, -3_600, 1_800, 86_400})
+    void replacementChangesTheEndOfExtraTimeWhereverAMoveHasLeftIt(long delayS) {
+        reserveDelayedMatch(false, delayS);
+
+        feeds.reserve("longer", createReplacement("extra").setDurationS(2_400));
+
+        assertThat(feeds.getFeed().getIntent().getEndS()).isEqualTo(START_S + delayS + 6_000);
+        feeds.assertWhole();
+        feeds.awaitReply(feeds.scenario.release("longer")).getValue();
+        assertThat(feeds.getFeed().getIntent().getEndS()).isEqualTo(START_S + delayS + 3_600);
+        feeds.assertWhole();
+        feeds.awaitReply(feeds.scenario.release("feed")).getValue();
+        assertThat(feeds.listLive(false)).isEmpty();
     }
 
     @Test

@@ -15,6 +15,7 @@ import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.Feed;
+import io.bwbroker.client.FeedSegment;
 import io.bwbroker.client.Reservation;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -244,7 +245,7 @@ final class RowComparison {
         ScheduleRow target =
                 skipMissedTime(base.equals(feed) ? merged : merged.withSites(row.source(), merged.destination()), feed);
         if (!Lookups.isUnfinished(feed)) {
-            return target.hasSameService(current)
+            return skipDeliveredExtraTime(target, feed).hasSameService(current)
                     ? compareEndedLabels(row, feed, applied, target.labels())
                     : rejectRow(
                             row, Outcome.CHANGED, feed.feedId() + " has ended and cannot change; use a new request_id");
@@ -417,6 +418,18 @@ final class RowComparison {
                         && row.end().isAfter(feed.start())
                 ? row.withInterval(feed.start(), row.end())
                 : row;
+    }
+
+    /** Nobody can release the past, so the ended {@code feed} matches a row that ends with its main time. */
+    private static ScheduleRow skipDeliveredExtraTime(ScheduleRow row, Feed feed) {
+        return feed.segments().stream()
+                .filter(segment ->
+                        segment.role().equals("primary") && segment.kind().equals("main"))
+                .map(FeedSegment::end)
+                .max(Comparator.naturalOrder())
+                .filter(row.end()::equals)
+                .map(_ -> row.withInterval(row.start(), feed.end()))
+                .orElse(row);
     }
 
     private AppliedRow findAppliedRow(ScheduleRow row, Feed feed) {

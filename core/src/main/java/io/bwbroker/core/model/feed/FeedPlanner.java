@@ -6,23 +6,20 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import com.google.common.math.LongMath;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Exclusions;
-import io.bwbroker.proto.ExtraTimeList;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedLeg;
 import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.FeedSegment;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
@@ -84,20 +81,25 @@ public final class FeedPlanner {
         if (revision.getRelease()) {
             return new Plan(state.getIntent(), List.of(), state.listBooked());
         }
-        if (Revisions.hasOnlyTerms(revision) || intent.getEndS() <= nowS) {
+        if (Revisions.hasOnlyTerms(revision)) {
             return new Plan(intent, List.of(), List.of());
+        }
+        if (intent.getEndS() <= nowS) {
+            return new Plan(intent, List.of(), state.listLive(nowS));
         }
         List<Reservation> members = new ArrayList<>();
         Set<String> usedIds = new HashSet<>();
         RangeSet<Long> boughtPrimaryTime = TreeRangeSet.create();
-        TreeSet<String> legIds = new TreeSet<>(intent.getBackupsMap().keySet());
-        legIds.add("");
-        List<Reservation> booked = ExtraTimes.clipSupersededTime(state.listBooked(), state.getIntent());
+
+        FeedIntent.Builder segmented = state.getIntent().toBuilder();
+        new IntentEditor(segmented).applyRevision(intent);
+        FeedIntent target = segmented.build();
+        List<Reservation> booked = state.listBooked();
         ListMultimap<String, Reservation> bookedByLegId = Multimaps.index(booked, Reservation::getLegId);
         NavigableSet<Long> primaryChangesS = splitsGaps ? listRouteChangesS(Reservations::isPrimary) : new TreeSet<>();
         NavigableSet<Long> backupChangesS =
                 splitsGaps ? listRouteChangesS(part -> !Reservations.isPrimary(part)) : new TreeSet<>();
-        for (String legId : legIds) {
+        for (String legId : LegSegments.listLegIds(target)) {
             for (Part part : divideLeg(
                     intent,
                     legId,
@@ -108,7 +110,7 @@ public final class FeedPlanner {
                     usedIds.add(part.old.getRequestId());
                 }
                 if (!isUnchanged(part, intent, revision) && !keepsOtherDiversity(part, intent, boughtPrimaryTime)) {
-                    members.add(createMember(part, intent, legId, revision));
+                    members.add(createMember(part, target, legId, revision));
                     if (legId.isEmpty()) {
                         boughtPrimaryTime.add(Range.closedOpen(part.startS, part.endS));
                     }
@@ -118,7 +120,7 @@ public final class FeedPlanner {
         List<Reservation> releases = booked.stream()
                 .filter(old -> old.getEndS() > nowS && !usedIds.contains(old.getRequestId()))
                 .toList();
-        return new Plan(intent, adoptExtraTimes(members, releases, intent), releases);
+        return new Plan(intent, members, releases);
     }
 
     /** Returns the times at which a leg changes its route, among the live reservations that pass {@code filter}. */
@@ -149,18 +151,9 @@ public final class FeedPlanner {
 
     /** Returns the replacement of {@code old} on another path. {@code creditMicros} is what the release of {@code old} would credit now. */
     public Reservation planReroute(Reservation old, long creditMicros) {
-        Feed feed = state.feed();
-        ReservationRequest terms = Requests.getEffective(old);
         long bookedMicros = old.hasBookedMicros() ? old.getBookedMicros() : old.getTotalMicros();
         long spentMicros = old.getSpentMicros() + old.getTotalMicros() - creditMicros;
-        long limitMicros = Requests.hasCustomerPriceLimit(terms)
-                ? terms.getMaxPriceMicros()
-                : Math.max(bookedMicros, feed.getMaxPriceMicros());
-        if (feed.hasReroutePercent()) {
-            long percent = 100L + feed.getReroutePercent();
-            limitMicros = LongMath.saturatedAdd(
-                    LongMath.saturatedMultiply(bookedMicros / 100, percent), bookedMicros % 100 * percent / 100);
-        }
+        long limitMicros = FeedTerms.computeRerouteLimitMicros(state.feed(), Requests.getEffective(old), bookedMicros);
         Reservation.Builder reroute = createReservation(
                         new Part(old, Math.max(nowS, old.getStartS()), old.getEndS()),
                         old.getLegId(),
@@ -176,142 +169,77 @@ public final class FeedPlanner {
 
     /** Removes the time of {@code released} from its leg. The members keep, on the same paths, the other time of the affected reservations. */
     public Plan planRelease(NamedPart released) {
-        if (!released.isExtraTime()) {
+        Reservation named = released.named();
+        if (released.isWhole()) {
             return new Plan(
                     state.getIntent(),
                     List.of(),
-                    NamedPart.listPresentVersions(state, released.named()).stream()
+                    NamedPart.listPresentVersions(state, named).stream()
                             .filter(Reservations::isUnreleased)
                             .toList());
         }
-        Reservation present = released.present();
-        List<Reservation> untouched = new ArrayList<>();
-        // The customer's replacement of an earlier part may have covered some of the extra time.
-        long startS = state.listBooked(present.getLegId()).stream()
-                .filter(earlier -> earlier.getStartS() < present.getStartS() && Reservations.overlap(earlier, present))
-                .mapToLong(Reservation::getEndS)
-                .reduce(Math.max(nowS, released.startS()), Math::max);
-        Range<Long> releasedTime = Range.closedOpen(startS, Math.max(startS, released.endS()));
-        List<Part> parts = new ArrayList<>();
+        RangeSet<Long> releasedTime = NamedPart.getUndeliveredTime(state, named, nowS);
+        FeedIntent intent =
+                new FeedEditor(state).releaseNamedTime(named, nowS).getState().getIntent();
+        List<Reservation> remainders = new ArrayList<>();
         List<Reservation> releases = new ArrayList<>();
-        long keptEndS = released.startS() <= nowS ? nowS : 0;
-        for (Reservation booked : state.listBooked(present.getLegId())) {
-            RangeSet<Long> keptTime = TreeRangeSet.create(List.of(
-                    Range.closedOpen(Math.clamp(nowS, booked.getStartS(), booked.getEndS()), booked.getEndS())));
-            if (!keptTime.intersects(releasedTime) && !booked.getRequestId().equals(present.getRequestId())) {
-                keptEndS = Math.max(keptEndS, state.overlapsInterval(booked) ? booked.getEndS() : 0);
-                untouched.add(booked);
+        for (Reservation booked : state.listBooked(named.getLegId())) {
+            if (!releasedTime.intersects(Reservations.getInterval(booked))
+                    && !booked.getRequestId().equals(named.getRequestId())) {
                 continue;
             }
-            keptTime.remove(releasedTime);
+            // The customer's replacement of another part may have taken over time of the extension's own reservation.
+            RangeSet<Long> keptTime = Reservations.getOriginalId(booked).equals(Reservations.getOriginalId(named))
+                    ? NamedPart.getNeededTime(state, booked, nowS)
+                    : TreeRangeSet.create(
+                            List.of(LegSegments.createRange(Math.max(nowS, booked.getStartS()), booked.getEndS())));
+            keptTime.removeAll(releasedTime);
             if (keptTime.isEmpty()) {
                 releases.add(booked);
-            } else {
-                keptEndS = Math.max(keptEndS, keptTime.span().upperEndpoint());
-                keptTime.asRanges()
-                        .forEach(kept -> parts.add(new Part(booked, kept.lowerEndpoint(), kept.upperEndpoint())));
+            }
+            int index = 0;
+            for (Range<Long> kept : keptTime.asRanges()) {
+                remainders.add(createRemainder(
+                        new Part(booked, kept.lowerEndpoint(), kept.upperEndpoint()),
+                        index++,
+                        keptTime.asRanges().size() > 1,
+                        named,
+                        intent));
             }
         }
-        FeedIntent intent = shortenIntent(released, keptEndS);
-        untouched.removeIf(booked -> booked.getEndS() <= nowS);
-        if (parts.isEmpty()
-                && !untouched.isEmpty()
-                && releases.stream()
-                                .mapToInt(old -> ExtraTimes.listEntries(old).size())
-                                .sum()
-                        > 1) {
-            // Only a new reservation can list the other extra time.
-            Reservation last = untouched.getLast();
-            parts.add(new Part(last, Math.max(nowS, last.getStartS()), last.getEndS()));
-        }
-        List<Reservation> remainders = parts.stream()
-                .map(part -> createRemainder(part, released, intent))
-                .toList();
-        return new Plan(
-                intent,
-                adoptExtraTimes(remainders, releases, intent).stream()
-                        .map(member -> ExtraTimes.removeExtraTime(member, released.named()))
-                        .toList(),
-                releases);
+        return new Plan(intent.toBuilder().clearSegments().build(), remainders, releases);
     }
 
-    /** Returns {@code members}, of which the last of each leg lists the extra time of the leg's {@code releases}. */
-    private static List<Reservation> adoptExtraTimes(
-            List<Reservation> members, List<Reservation> releases, FeedIntent intent) {
-        List<Reservation.Builder> builders =
-                members.stream().map(Reservation::toBuilder).toList();
-        Map<String, Reservation.Builder> lastByLegId = new HashMap<>();
-        builders.forEach(member -> lastByLegId.put(member.getLegId(), member));
-        for (Reservation released : releases.reversed()) {
-            Reservation.Builder last = lastByLegId.get(released.getLegId());
-            if (last != null) {
-                ExtraTimes.adoptExtraTimes(last, released, intent);
-            }
-        }
-        return builders.stream().map(Reservation.Builder::build).toList();
-    }
-
-    /** {@code keptEndS} is the end of the time that stays booked or has been delivered, or 0. */
-    private FeedIntent shortenIntent(NamedPart released, long keptEndS) {
-        FeedIntent intent = state.getIntent();
-        long endS = keptEndS > intent.getStartS() ? keptEndS : released.startS();
-        return Reservations.isPrimary(released.present())
-                        && released.endS() >= intent.getEndS()
-                        && endS > intent.getStartS()
-                ? intent.toBuilder().setEndS(Math.min(endS, intent.getEndS())).build()
-                : intent;
-    }
-
-    private Reservation createRemainder(Part part, NamedPart released, FeedIntent intent) {
+    /** {@code index} counts the remainders of one reservation. Only the first replaces it. */
+    private Reservation createRemainder(Part part, int index, boolean isSplit, Reservation named, FeedIntent intent) {
         Reservation old = Objects.requireNonNull(part.old);
         Reservation.Builder remainder = createReservation(part, old.getLegId(), Reservations.getLeg(old), intent)
                 .setIntent(ReducedIntents.reduceIntent(intent, old.getLegId()))
                 .setRemainder(true)
                 .setMayShareLinks(old.getMayShareLinks());
-        ExtraTimeList.Builder extraTimes = remainder.getExtraTimesBuilder();
-        if (Math.max(nowS, old.getStartS()) < released.startS() && released.endS() < old.getEndS()) {
-            boolean isEarlierHalf = part.endS < old.getEndS();
-            remainder.setBranch(old.getBranch() + (isEarlierHalf ? '0' : '1'));
-            if (isEarlierHalf) {
-                extraTimes.clearEntries();
-            } else {
-                remainder.getRequestBuilder().clearReplaces();
-                remainder.getEffectiveRequestBuilder().clearReplaces();
-            }
+        if (isSplit) {
+            remainder.setBranch(old.getBranch() + Math.min(index, 1));
         }
-        if (old.getRequestId().equals(released.named().getRequestId())) {
+        if (index > 0) {
+            remainder.getRequestBuilder().clearReplaces();
+            remainder.getEffectiveRequestBuilder().clearReplaces();
+        }
+        if (old.getRequestId().equals(named.getRequestId())) {
             // It joins another chain, so that releasing each reservation that the feed has listed leaves nothing.
             state.listBooked(old.getLegId()).stream()
-                    .filter(other -> other.getEndS() > nowS && !NamedPart.isExtraTime(other))
+                    .filter(other -> other.getEndS() > nowS && !Reservations.isExtraTime(other))
                     .findFirst()
                     .ifPresent(other -> remainder
                             .setOriginalRequestId(Reservations.getOriginalId(other))
                             .setBranch(other.getBranch() + '1'));
         }
         ReservationRequest.Builder terms = remainder.getEffectiveRequestBuilder();
-        applyFeedPriceLimit(terms, old.getLegId(), old);
+        FeedTerms.applyToPlanned(terms, state.feed(), old.getLegId(), old);
         if (terms.hasMaxPriceMicros() && terms.getMaxPriceMicros() < old.getTotalMicros()) {
             // The customer has already agreed to the total of the reservation that this one shortens.
             terms.setMaxPriceMicros(old.getTotalMicros()).setImplicitPriceLimit(true);
         }
         return remainder.build();
-    }
-
-    /** {@code terms} has the limit that it inherits from {@code template}. Only a backup keeps a lower one than the feed's. */
-    private void applyFeedPriceLimit(ReservationRequest.Builder terms, String legId, @Nullable Reservation template) {
-        if (template != null
-                && (template.getRequest().hasExtendedRequestId()
-                        || (legId.isEmpty() && ExtraTimes.findEntry(template, template) != null))) {
-            // The limit of one extension is not the feed's.
-            terms.clearMaxPriceMicros();
-        }
-        Feed feed = state.feed();
-        if (feed.hasMaxPriceMicros()
-                && (legId.isEmpty()
-                        || !terms.hasMaxPriceMicros()
-                        || terms.getMaxPriceMicros() > feed.getMaxPriceMicros())) {
-            terms.setMaxPriceMicros(feed.getMaxPriceMicros());
-        }
     }
 
     /** Clips the leg's reservations to the remaining interval, and then closes the gaps between them, without spanning one of {@code splitTimesS}. */
@@ -412,14 +340,15 @@ public final class FeedPlanner {
     private Reservation createMember(Part part, FeedIntent intent, String legId, FeedRevision revision) {
         Reservation.Builder member = createReservation(part, legId, FeedState.getLeg(intent, legId), intent);
         if (part.old == null && part.startS >= intent.getEndS() - revision.getExtendS()) {
-            ExtraTimes.markExtraTime(member, intent);
-        } else if (part.old == null) {
-            member.setExtraTimes(ExtraTimeList.getDefaultInstance());
-        } else if (intent.getStartS() != state.getIntent().getStartS() && part.startS == getPlanStartS(intent)) {
+            // GroupPlan gives it the member's request ID.
+            Reservations.markExtraTime(member, state.feed().getFeedId(), intent);
+        } else if (part.old != null
+                && intent.getStartS() != state.getIntent().getStartS()
+                && part.startS == getPlanStartS(intent)) {
             member.setStartMoveCount(member.getStartMoveCount() + 1);
         }
-        applyFeedPriceLimit(member.getEffectiveRequestBuilder(), legId, findTemplate(part, legId));
-        return member.setEffectiveRequest(Revisions.applyTerms(revision, member.getEffectiveRequest(), legId))
+        FeedTerms.applyToPlanned(member.getEffectiveRequestBuilder(), state.feed(), legId, findTemplate(part, legId));
+        return member.setEffectiveRequest(FeedTerms.applyRevision(member.getEffectiveRequest(), legId, revision))
                 .setIntent(ReducedIntents.reduceIntent(intent, legId))
                 .setMayShareLinks(degraded.get() && !isNewBackup(legId))
                 .build();
@@ -435,7 +364,8 @@ public final class FeedPlanner {
                 .setDestination(leg.getDestination())
                 .setMbps(leg.getMbps())
                 .setStartS(part.startS)
-                .setEndS(part.endS);
+                .setEndS(part.endS)
+                .setSegment(FeedSegment.getDefaultInstance());
         ReservationRequest.Builder request = ReservationRequest.newBuilder()
                 .setSource(leg.getSource())
                 .setDestination(leg.getDestination())
@@ -448,7 +378,14 @@ public final class FeedPlanner {
                     .setOriginalRequestId(Reservations.getOriginalId(part.old))
                     .setBranch(part.old.getBranch())
                     .setStartMoveCount(part.old.getStartMoveCount());
-            ExtraTimes.inheritExtraTimes(reservation, part.old, intent, nowS);
+            String originalId = Reservations.getOriginalId(part.old);
+            LegSegments.listSegments(intent, legId).stream()
+                    .filter(segment -> segment.getRequestId().equals(originalId)
+                            && Math.max(nowS, segment.getStartS()) == part.startS
+                            && segment.getEndS() == part.endS)
+                    .forEach(segment ->
+                            reservation.setSegment(LegSegments.shiftSegment(segment, -intent.getShiftS()).toBuilder()
+                                    .clearValues()));
         }
         reservation.setRequest(request);
         Reservation template = findTemplate(part, legId);
@@ -499,8 +436,7 @@ public final class FeedPlanner {
         RangeSet<Long> carriedTime = TreeRangeSet.create();
         state.listLive(nowS).stream()
                 .filter(other -> !other.getLegId().equals(old.getLegId())
-                        && Reservations.hasSites(other, Reservations.getLeg(old))
-                        && other.getMbps() >= old.getMbps())
+                        && Reservations.canCarry(other, Reservations.getLeg(old)))
                 .forEach(other -> carriedTime.addAll(FeedState.getWorkingTime(other)));
         return carriedTime.encloses(Range.closedOpen(Math.max(nowS, old.getStartS()), old.getEndS()));
     }

@@ -125,23 +125,18 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
         Feed.Builder feed = Feed.newBuilder()
                 .setCustomer(reservation.getCustomer())
                 .setFeedId(Reservations.getFeedId(reservation))
-                .setIntent(FeedIntent.newBuilder()
-                        .setPrimary(Reservations.getLeg(reservation))
-                        .setStartS(reservation.getStartS())
-                        .setEndS(reservation.getEndS()))
+                .setIntent(IntentEditor.createIntent(reservation))
                 .putAllLabels(request.getLabelsMap())
                 .addRequestIds(reservation.getRequestId())
                 .setLacksFirst(!reservation.getFeedId().isEmpty())
                 .setCreatedMs(reservation.getArrivalMs())
                 .setChangedBy(reservation.getRequestId())
                 .setReleased(reservation.getReleasedAtS() > 0 && !Reservations.isSettled(reservation));
-        if (Requests.hasCustomerPriceLimit(request)) {
-            feed.setMaxPriceMicros(request.getMaxPriceMicros());
-        }
-        if (request.hasReroutePercent()) {
-            feed.setReroutePercent(request.getReroutePercent());
-        }
-        return new FeedState(feed.build(), List.of(reservation));
+        FeedTerms.adoptLimits(feed, request);
+        FeedState state = new FeedState(feed.build(), List.of(reservation));
+        return feed.getReleased()
+                ? new FeedEditor(state).addRelease(reservation).getState()
+                : state;
     }
 
     /** Returns the sites and the bandwidth that {@code intent} gives to the leg {@code legId}. */
@@ -234,7 +229,7 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
             return Feed.Health.OK;
         }
         List<Reservation> carriers = listLive(nowS).stream()
-                .filter(reservation -> Reservations.hasSites(reservation, getLeg(getIntent(), reservation.getLegId())))
+                .filter(reservation -> Reservations.canCarry(reservation, getLeg(getIntent(), reservation.getLegId())))
                 .toList();
         RangeSet<Long> carriedTime = TreeRangeSet.create();
         RangeSet<Long> protectedTime = TreeRangeSet.create();
@@ -282,13 +277,13 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
                 .filter(Reservations::isPrimary)
                 .forEach(primary -> primaryTimes
                         .computeIfAbsent(Reservations.getRoute(primary), _ -> TreeRangeSet.create())
-                        .add(getInterval(primary)));
+                        .add(Reservations.getInterval(primary)));
         Set<String> requestIds = new HashSet<>();
         primaryTimes.forEach((primaryRoute, primaryTime) -> {
             Exclusions exclusions = Exclusions.NONE.withRoute(primaryRoute);
             live.stream()
                     .filter(backup -> !Reservations.isPrimary(backup)
-                            && primaryTime.intersects(getInterval(backup))
+                            && primaryTime.intersects(Reservations.getInterval(backup))
                             && !exclusions.allowsRoute(Reservations.getRoute(backup)))
                     .forEach(backup -> requestIds.add(backup.getRequestId()));
         });
@@ -348,14 +343,24 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
 
     /** Returns the interval of {@code reservation} without its outages. */
     static RangeSet<Long> getWorkingTime(Reservation reservation) {
-        RangeSet<Long> time = TreeRangeSet.create(List.of(getInterval(reservation)));
+        RangeSet<Long> time = TreeRangeSet.create(List.of(Reservations.getInterval(reservation)));
         reservation.getDisruptionsList().stream()
                 .filter(outage -> outage.getStartS() < outage.getEndS())
                 .forEach(outage -> time.remove(Range.closedOpen(outage.getStartS(), outage.getEndS())));
         return time;
     }
 
-    private static Range<Long> getInterval(Reservation reservation) {
-        return Range.closedOpen(reservation.getStartS(), reservation.getEndS());
+    /** Returns the time of {@code part} that no other booked reservation of its leg has. */
+    RangeSet<Long> getExclusiveTime(Reservation part) {
+        return getUncarriedTime(part.getLegId(), Reservations.getInterval(part), part.getRequestId());
+    }
+
+    /** Returns what the booked reservations of a leg, other than {@code ignoredId}, lack of {@code time}. */
+    RangeSet<Long> getUncarriedTime(String legId, Range<Long> time, String ignoredId) {
+        RangeSet<Long> uncarried = TreeRangeSet.create(List.of(time));
+        listBooked(legId).stream()
+                .filter(other -> !other.getRequestId().equals(ignoredId))
+                .forEach(other -> uncarried.remove(Reservations.getInterval(other)));
+        return uncarried;
     }
 }

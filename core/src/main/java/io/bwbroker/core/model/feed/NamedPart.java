@@ -1,6 +1,10 @@
 package io.bwbroker.core.model.feed;
 
-import io.bwbroker.proto.ExtraTime;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.bwbroker.proto.FeedSegment;
 import io.bwbroker.proto.Reservation;
 import java.util.Comparator;
 import java.util.List;
@@ -8,44 +12,46 @@ import java.util.List;
 /**
  * What a request ID stands for after the origin's reroutes and revisions: the time from {@code startS} to {@code endS} of one leg.
  *
- * @param present the last replacement that the origin has made of the named reservation, or else that reservation
- *     For extra time it is the reservation that lists it, whose own time may differ.
+ * @param present the last replacement that the origin has made of the named reservation, or else that reservation. For extra time that
+ *     has moved, it is a reservation that carries some of it.
  * @param startS is before the start of {@code present} if that has taken over a running reservation
+ * @param isWhole the time is that of {@code present}, or of both halves into which the release of extra time has split it
  */
-public record NamedPart(Reservation named, Reservation present, long startS, long endS) {
+public record NamedPart(Reservation named, Reservation present, long startS, long endS, boolean isWhole) {
     /** {@code named} belongs to {@code feed}. */
-    public static NamedPart resolve(FeedState feed, Reservation named) {
+    public static NamedPart resolve(FeedState feed, Reservation named, long nowS) {
         Reservation version = listPresentVersions(feed, named).stream()
                 .min(Comparator.comparing((Reservation other) -> !Reservations.isUnreleased(other))
                         .thenComparing(Reservation::getBranch))
                 .orElse(named);
-        if (!isExtraTime(named)) {
-            return new NamedPart(named, version, findStartS(feed, named, version), version.getEndS());
+        NamedPart whole = new NamedPart(named, version, findStartS(feed, named, version), version.getEndS(), true);
+        if (!Reservations.isExtraTime(named)) {
+            return whole;
         }
-        if (!ExtraTimes.isKnown(version)) {
-            // A revision of format version 3 has recorded no shift_s.
-            long startS = version.getEndS() - (named.getEndS() - named.getStartS());
-            return new NamedPart(named, version, Math.max(startS, findStartS(feed, named, version)), version.getEndS());
+        List<FeedSegment> segments = LegSegments.listExtraTime(feed.getIntent(), named);
+        RangeSet<Long> undelivered = getUndeliveredTime(feed, named, nowS);
+        boolean isOwn = Reservations.isUnreleased(version)
+                && Reservations.getSegmentId(version).equals(Reservations.getSegmentId(named));
+        if (isOwn
+                && undelivered.asRanges().stream().allMatch(Reservations.getInterval(version)::encloses)
+                && undelivered.enclosesAll(getNeededTime(feed, version, nowS))) {
+            return whole;
         }
-        long shiftS = feed.getIntent().getShiftS();
-        NamedPart part = new NamedPart(named, named, named.getStartS(), named.getEndS());
-        for (Reservation holder : feed.reservations()) {
-            ExtraTime entry = holder.getReplacedBy().isEmpty() ? ExtraTimes.findEntry(holder, named) : null;
-            if (entry != null && (Reservations.isUnreleased(holder) || !Reservations.isUnreleased(part.present))) {
-                part = new NamedPart(named, holder, entry.getStartS() + shiftS, findEndS(feed, holder, entry) + shiftS);
-            }
+        if (segments.isEmpty()) {
+            // The extra time is released. A reservation that still has its ID must be replaced all the same.
+            boolean isBooked = Reservations.isUnreleased(named);
+            return new NamedPart(
+                    named, isBooked || !Reservations.isUnreleased(version) ? version : named, 0, 0, !isBooked);
         }
-        return part;
-    }
-
-    /** As {@link #resolve}, but extra time that has moved earlier stands for its reservation, which has none of the feed's own time. */
-    public static NamedPart resolveReplaced(FeedState feed, Reservation named) {
-        NamedPart part = resolve(feed, named);
-        Reservation present = part.present;
-        return part.startS > present.getStartS()
-                ? part
-                : new NamedPart(
-                        named, present, Math.max(findStartS(feed, named, present), part.startS), present.getEndS());
+        long endS = segments.getLast().getEndS();
+        Reservation carrier = feed.listBooked(named.getLegId()).stream()
+                .filter(booked -> undelivered.intersects(Reservations.getInterval(booked)))
+                .max(Comparator.comparing((Reservation booked) -> booked.getEndS() == endS)
+                        .thenComparing(
+                                booked -> Reservations.getOriginalId(booked).equals(Reservations.getOriginalId(named)))
+                        .thenComparingLong(Reservation::getStartS))
+                .orElse(named);
+        return new NamedPart(named, carrier, segments.getFirst().getStartS(), endS, false);
     }
 
     /** As {@link FeedState#findPresentVersion}, but returns both halves of a reservation that the release of extra time has split. */
@@ -58,47 +64,28 @@ public record NamedPart(Reservation named, Reservation present, long startS, lon
                 .toList();
     }
 
-    /** Returns whether the undelivered time that the request ID stands for differs from that of {@code present}. */
-    public boolean hasOtherTime(long nowS) {
-        return Reservations.isUnreleased(present)
-                && Math.max(endS, present.getEndS()) > nowS
-                && (Math.max(nowS, startS) != Math.max(nowS, present.getStartS()) || endS != present.getEndS());
+    /** Returns the time from {@code nowS} of the extra time that {@code named} stands for. */
+    static RangeSet<Long> getUndeliveredTime(FeedState feed, Reservation named, long nowS) {
+        return TreeRangeSet.create(
+                        Lists.transform(LegSegments.listExtraTime(feed.getIntent(), named), LegSegments::getTime))
+                .subRangeSet(Range.atLeast(nowS));
+    }
+
+    /** Returns the time from {@code nowS} that the leg asks for, and that only {@code booked} carries. */
+    static RangeSet<Long> getNeededTime(FeedState feed, Reservation booked, long nowS) {
+        RangeSet<Long> time = feed.getExclusiveTime(booked);
+        time.remove(Range.lessThan(nowS));
+        time.removeAll(
+                new LegSegments(feed.getIntent(), booked.getLegId()).getTime().complement());
+        return time;
     }
 
     /** Returns whether the release of the request ID is that of {@code present} and nothing else. */
-    public boolean isSingleRelease(FeedState feed, long nowS) {
-        return !Reservations.isUnreleased(present)
-                || (isExtraTime()
-                        ? !hasOtherTime(nowS) && ExtraTimes.listEntries(present).size() <= 1
-                        : listPresentVersions(feed, named).size() <= 1);
-    }
-
-    /** Returns whether {@code named} is extra time that {@code feed} may still have, but no longer tells from other extra time. */
-    public boolean isUntracked(FeedState feed) {
-        return isExtraTime()
-                && !Reservations.isUnreleased(present)
-                && feed.listBooked(named.getLegId()).stream()
-                        .anyMatch(holder -> ExtraTimes.mayBeInOverflow(holder, named));
-    }
-
-    /**
-     * Returns whether the undelivered time of this part is that of {@code named}, moved by {@code shiftS}. Its end may have been cut, and
-     * so may its start if {@code present} records that.
-     */
-    public boolean matchesShift(FeedState feed, long shiftS, long nowS) {
-        long minStartS = Math.max(nowS, feed.getIntent().getStartS());
-        long expectedStartS = Math.max(minStartS, named.getStartS() + shiftS);
-        long actualStartS = Math.max(minStartS, startS);
-        return endS <= named.getEndS() + shiftS
-                && (present.hasExtraTimes() ? actualStartS >= expectedStartS : actualStartS == expectedStartS);
-    }
-
-    boolean isExtraTime() {
-        return isExtraTime(named);
-    }
-
-    public static boolean isExtraTime(Reservation named) {
-        return !named.getExtraTimes().getMerged() && ExtraTimes.findEntry(named, named) != null;
+    public boolean isSingleRelease(FeedState feed) {
+        return isWhole
+                && (!Reservations.isUnreleased(present)
+                        || Reservations.isExtraTime(named)
+                        || listPresentVersions(feed, named).size() <= 1);
     }
 
     private static long findStartS(FeedState feed, Reservation named, Reservation present) {
@@ -106,18 +93,12 @@ public record NamedPart(Reservation named, Reservation present, long startS, lon
         if (present.getRequestId().equals(named.getRequestId()) || startS > present.getArrivalMs() / 1000) {
             return startS;
         }
+        List<FeedSegment> extraTime = LegSegments.listExtraTime(feed.getIntent(), named);
+        if (!extraTime.isEmpty()) {
+            return Math.min(startS, extraTime.getFirst().getStartS());
+        }
         long feedStartS = feed.getIntent().getStartS();
         boolean keepsStart = named.getStartS() <= startS && present.getStartMoveCount() == named.getStartMoveCount();
         return Math.min(startS, keepsStart ? Math.max(feedStartS, named.getStartS()) : feedStartS);
-    }
-
-    /** The feed may have been shortened and extended again, so {@code entry} ends where later extra time starts. */
-    static long findEndS(FeedState feed, Reservation holder, ExtraTime entry) {
-        return feed.listBooked(holder.getLegId()).stream()
-                .filter(other -> other.getArrivalMs() > holder.getArrivalMs() || other.getStartS() >= holder.getEndS())
-                .flatMap(other -> ExtraTimes.listEntries(other).stream())
-                .filter(later -> later.getEndS() > entry.getStartS())
-                .mapToLong(ExtraTime::getStartS)
-                .reduce(entry.getEndS(), Math::min);
     }
 }

@@ -14,7 +14,8 @@ public final class ReducedIntents {
     private ReducedIntents() {}
 
     /** Returns {@code intent} for the receipt of a reservation of the leg {@code legId}. A small one stays whole. */
-    public static FeedIntent reduceIntent(FeedIntent intent, String legId) {
+    public static FeedIntent reduceIntent(FeedIntent whole, String legId) {
+        FeedIntent intent = whole.toBuilder().clearSegments().build();
         if (intent.getSerializedSize() <= MAX_WHOLE_BYTES) {
             return intent;
         }

@@ -1,5 +1,6 @@
 package io.bwbroker.core.model.feed;
 
+import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.Requests;
@@ -7,7 +8,9 @@ import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedLeg;
+import io.bwbroker.proto.FeedSegment;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationOrBuilder;
@@ -32,6 +35,59 @@ public final class Reservations {
         return reservation.getOriginalRequestId().isEmpty()
                 ? reservation.getRequestId()
                 : reservation.getOriginalRequestId();
+    }
+
+    /** Returns the extra time that the request ID of {@code reservation} stands for, less {@code shift_s}, or null if it stands for a whole reservation. */
+    public static @Nullable FeedSegment findExtraTime(Reservation reservation) {
+        if (reservation.hasSegment()) {
+            return reservation.getSegment().getRequestId().isEmpty() ? null : reservation.getSegment();
+        }
+        FeedSegment.Builder segment = FeedSegment.newBuilder().setRequestId(getOriginalId(reservation));
+        if (reservation.hasExtraTimes()) {
+            return reservation.getExtraTimes().getEntriesList().stream()
+                    .filter(entry -> !entry.hasChainHash()
+                            && !reservation.getExtraTimes().getMerged())
+                    .findFirst()
+                    .map(entry -> segment.setStartS(entry.getStartS())
+                            .setEndS(entry.getEndS())
+                            .build())
+                    .orElse(null);
+        }
+        // Format version 3 has neither field, and no shift_s.
+        boolean isExtension = reservation.getRequest().hasExtendedRequestId()
+                || (reservation.hasIntent()
+                        && !reservation.getRequest().hasReplaces()
+                        && reservation.getStartS()
+                                > Math.max(reservation.getIntent().getStartS(), reservation.getArrivalMs() / 1000));
+        return isExtension
+                ? segment.setStartS(reservation.getStartS())
+                        .setEndS(reservation.getEndS())
+                        .build()
+                : null;
+    }
+
+    public static boolean isExtraTime(Reservation reservation) {
+        return findExtraTime(reservation) != null;
+    }
+
+    /** Returns the {@code request_id} of {@link #findExtraTime}, or the empty string. */
+    public static String getSegmentId(Reservation reservation) {
+        FeedSegment extraTime = findExtraTime(reservation);
+        return extraTime == null ? "" : extraTime.getRequestId();
+    }
+
+    /** Lets the ID of {@code reservation} stand for its time as the extra time {@code segmentId}, unless the feed starts with that. */
+    public static void markExtraTime(Reservation.Builder reservation, String segmentId, FeedIntent intent) {
+        FeedSegment.Builder segment = reservation.getSegmentBuilder();
+        if (reservation.getStartS() > intent.getStartS()) {
+            segment.setRequestId(segmentId)
+                    .setStartS(reservation.getStartS() - intent.getShiftS())
+                    .setEndS(reservation.getEndS() - intent.getShiftS());
+        }
+    }
+
+    public static Range<Long> getInterval(ReservationOrBuilder reservation) {
+        return Range.closedOpen(reservation.getStartS(), reservation.getEndS());
     }
 
     public static boolean isPrimary(Reservation reservation) {
@@ -104,6 +160,11 @@ public final class Reservations {
     public static boolean hasSites(Reservation reservation, FeedLeg leg) {
         return reservation.getSource().equals(leg.getSource())
                 && reservation.getDestination().equals(leg.getDestination());
+    }
+
+    /** Returns whether {@code reservation} has the sites of {@code leg}, and at least its bandwidth. */
+    public static boolean canCarry(Reservation reservation, FeedLeg leg) {
+        return hasSites(reservation, leg) && reservation.getMbps() >= leg.getMbps();
     }
 
     /** An extension inherits a fixed path, but leaves it if that is out. */

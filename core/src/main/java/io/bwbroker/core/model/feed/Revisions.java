@@ -1,17 +1,16 @@
 package io.bwbroker.core.model.feed;
 
+import com.google.common.collect.Range;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.InvalidInputException;
-import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedChange;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedLeg;
 import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.FeedSegment;
 import io.bwbroker.proto.Group;
-import io.bwbroker.proto.Reservation;
-import io.bwbroker.proto.ReservationRequest;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -121,16 +120,19 @@ public final class Revisions {
         }
     }
 
+    /** Returns the interval and the values that {@code revision} asks for, without segments. */
     public static FeedIntent reviseIntent(FeedIntent old, FeedRevision revision) {
         long startS = revision.hasStartS() ? revision.getStartS() : old.getStartS();
         long durationS = revision.hasDurationS()
                 ? revision.getDurationS()
                 : old.getEndS() - old.getStartS() + revision.getExtendS();
-        FeedIntent.Builder intent =
-                old.toBuilder().setStartS(startS).setEndS(revision.hasEndS() ? revision.getEndS() : startS + durationS);
+        FeedIntent.Builder intent = old.toBuilder()
+                .clearSegments()
+                .setStartS(startS)
+                .setEndS(revision.hasEndS() ? revision.getEndS() : startS + durationS);
         long startChangeS = startS - old.getStartS();
         long endChangeS = intent.getEndS() - old.getEndS() - revision.getExtendS();
-        intent.setShiftS(old.getShiftS() + ExtraTimes.computeShiftS(startChangeS, endChangeS))
+        intent.setShiftS(old.getShiftS() + computeShiftS(startChangeS, endChangeS))
                 .setStartShiftS(old.getStartShiftS() + startChangeS)
                 .setMovedS(old.getMovedS() + Moves.computeMoveS(startChangeS, endChangeS));
         if (revision.hasSource()) {
@@ -157,31 +159,21 @@ public final class Revisions {
         return intent.build();
     }
 
-    /** Returns {@code booked} with the labels, price limit and path that {@code revision} sets. */
-    public static Reservation applyTerms(FeedRevision revision, Reservation booked) {
-        ReservationRequest request = applyTerms(revision, Requests.getEffective(booked), booked.getLegId());
-        return request.equals(Requests.getEffective(booked))
-                ? booked
-                : booked.toBuilder().setEffectiveRequest(request).build();
+    /** Returns whether {@code revised} ends the running feed {@code old} in the past, and gives up only extra time. It then ends at {@code nowS}. */
+    public static boolean cutsRunningExtraTime(FeedIntent old, FeedIntent revised, long nowS) {
+        if (revised.getStartS() != old.getStartS()
+                || revised.getEndS() <= old.getStartS()
+                || revised.getEndS() > nowS
+                || old.getEndS() <= nowS) {
+            return false;
+        }
+        List<FeedSegment> cut = new LegSegments(old, "").listWithin(Range.closedOpen(revised.getEndS(), old.getEndS()));
+        return !cut.isEmpty() && cut.stream().allMatch(LegSegments::isExtraTime);
     }
 
-    /** Returns {@code request}, which is of the leg {@code legId}, with the labels, price limit and path that {@code revision} sets. */
-    static ReservationRequest applyTerms(FeedRevision revision, ReservationRequest request, String legId) {
-        ReservationRequest.Builder result = request.toBuilder();
-        if (revision.hasLabels()) {
-            result.clearLabels().putAllLabels(revision.getLabels().getValuesMap());
-        }
-        if (revision.hasMaxPriceMicros()) {
-            result.setMaxPriceMicros(revision.getMaxPriceMicros()).clearImplicitPriceLimit();
-        } else if (isCleared(revision, "max_price_micros")) {
-            result.clearMaxPriceMicros();
-        }
-        if (revision.hasPath() && legId.isEmpty()) {
-            result.setPath(revision.getPath());
-        } else if (isCleared(revision, "path")) {
-            result.clearPath();
-        }
-        return result.build();
+    /** Extra time follows a later end, and an earlier one as far as the start moves too. Any further shortening cuts it. */
+    public static long computeShiftS(long startChangeS, long endChangeS) {
+        return Math.max(endChangeS, Math.min(0, startChangeS));
     }
 
     static boolean isCleared(FeedRevision revision, String field) {

@@ -52,6 +52,9 @@ public final class Requests {
         if (!request.hasMaxPriceMicros() && hasCustomerPriceLimit(old)) {
             effective.setMaxPriceMicros(old.getMaxPriceMicros());
         }
+        if (old.hasOwnReroutePercent()) {
+            effective.setOwnReroutePercent(old.getOwnReroutePercent());
+        }
         if (!request.hasPath() && old.getPath().getLinksCount() > 0 && keepsPath) {
             effective.setPath(old.getPath());
         }

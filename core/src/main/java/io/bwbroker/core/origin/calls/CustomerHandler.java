@@ -5,6 +5,7 @@ import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.migration.LegacyExtraTimes;
+import io.bwbroker.core.model.feed.FeedEditor;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.NamedPart;
 import io.bwbroker.core.model.feed.Reservations;
@@ -163,7 +164,7 @@ public final class CustomerHandler {
             }
             loadPresentVersion(reservation, call, () -> {
                 PartialRelease partial = partialReleases.planRelease(getExisting(Reservations.createKey(reservation)));
-                if (partial != null) {
+                if (partial != null && partial.endsReservations()) {
                     partial.quote(call, () -> quoteRelease(customer, requestId, call));
                     return;
                 }
@@ -371,35 +372,39 @@ public final class CustomerHandler {
                         present.getCustomer(), present.getRequestId(), call, () -> startRelease(key, call))) {
             return;
         }
-        if (!Reservations.isUnreleased(present) && isLostBackup(present)) {
-            if (awaitOtherChange(present.getCustomer(), present.getFeedId(), call, () -> startRelease(key, call))) {
+        Runnable retry = () -> startRelease(key, call);
+        PartialRelease partial = partialReleases.planRelease(getExisting(key));
+        if (partial != null) {
+            if (!awaitRecoveredMembers(present.getCustomer(), present.getRequestId(), call, retry)
+                    && !awaitOtherChange(present.getCustomer(), Reservations.getFeedId(present), call, retry)
+                    && partial.listRemainders().stream().noneMatch(member -> awaitOtherChange(member, call, retry))) {
+                partial.start(call, retry, ending -> answerAfterReleases(key, ending, call));
+            }
+            return;
+        }
+        Reservation lostBackup = findLostBackup(present);
+        if (lostBackup != null) {
+            if (awaitOtherChange(present.getCustomer(), present.getFeedId(), call, retry)) {
                 return;
             }
-            removeBackup(present);
+            transactions.applyChanges(Group.newBuilder()
+                    .setCustomer(present.getCustomer())
+                    .addChanges(FeedChange.newBuilder()
+                            .setFeedId(present.getFeedId())
+                            .setRequestId(present.getRequestId())
+                            .setDeletedRequestId(lostBackup.getRequestId()))
+                    .build());
         } else if (Reservations.isBooked(present)) {
             Operation replacement = findOperation(state.findUndecidedReplacement(present));
             Transaction.Member change = findOperation(state.findUndecidedChange(
                     StoreKeys.createFeedKey(present.getCustomer(), Reservations.getFeedId(present))));
-            PartialRelease partial = partialReleases.planRelease(getExisting(key));
-            if (partial != null) {
-                Runnable retry = () -> startRelease(key, call);
-                if (!awaitRecoveredMembers(present.getCustomer(), present.getRequestId(), call, retry)
-                        && !awaitOtherChange(present.getCustomer(), present.getFeedId(), call, retry)
-                        && partial.listRemainders().stream()
-                                .noneMatch(member -> awaitOtherChange(member, call, retry))) {
-                    partial.start(call, retry, ending -> answerAfterReleases(key, ending, call));
-                }
-                return;
-            }
-            Operation other = change == null || change.getTransaction().isDecided() ? replacement : change;
+            Operation other =
+                    change == null || (change.getTransaction().isDecided() && !movesExtraTime(change, getExisting(key)))
+                            ? replacement
+                            : change;
             if (other != null) {
-                other.addListener(call, _ -> call.runHandler(() -> startRelease(key, call)));
+                other.addListener(call, _ -> call.runHandler(retry));
                 return;
-            }
-            Reservation named = getExisting(key);
-            if (!Reservations.getOriginalId(present).equals(Reservations.getOriginalId(named))) {
-                feeds.appendReleaseGroup(
-                        named.getCustomer(), named.getRequestId(), List.of(), List.of(present.getRequestId()));
             }
             releases.startRelease(ReleaseCredits.begin(log, present, environment.getDomainTimeMs() / 1000)
                     .build());
@@ -424,30 +429,35 @@ public final class CustomerHandler {
         awaitReleases(keys, call, () -> call.completeAfterBarrier(new Reply.Success<>(getExisting(key))));
     }
 
-    /** Returns whether the feed still asks for the leg of the backup {@code released}, of which a termination has left nothing. */
-    private boolean isLostBackup(Reservation released) {
-        long nowS = feeds.getNowS();
-        if (Reservations.isPrimary(released)
-                || !Reservations.wasConfirmed(released)
-                || released.getEndS() <= nowS
-                || (released.getReplacedBy().isEmpty() && !Reservations.isTerminated(released))) {
-            return false;
+    /** Returns the last version of the backup {@code present} if a carrier has terminated that, and the feed still asks for its time. */
+    private @Nullable Reservation findLostBackup(Reservation present) {
+        if (Reservations.isPrimary(present)
+                || !Reservations.wasConfirmed(present)
+                || Reservations.isUnreleased(present)) {
+            return null;
         }
-        FeedState feed = feeds.getFeed(released);
-        return !feed.feed().getReleased()
-                && feed.getIntent().containsBackups(released.getLegId())
-                && feed.listBooked(released.getLegId()).stream().allMatch(part -> part.getEndS() <= nowS);
+        Reservation last = feeds.findLastVersion(present);
+        FeedState feed = feeds.getFeed(present);
+        return Reservations.isTerminated(last)
+                        && last.getEndS() > feeds.getNowS()
+                        && !feed.feed().getReleased()
+                        && !new FeedEditor(feed)
+                                .releaseNamedTime(last, feeds.getNowS())
+                                .getState()
+                                .getIntent()
+                                .equals(feed.getIntent())
+                ? last
+                : null;
     }
 
-    private void removeBackup(Reservation released) {
-        transactions.applyChanges(Group.newBuilder()
-                .setCustomer(released.getCustomer())
-                .addChanges(FeedChange.newBuilder()
-                        .setFeedId(released.getFeedId())
-                        .setRequestId(released.getRequestId())
-                        .setIntent(
-                                feeds.getFeed(released).getIntent().toBuilder().removeBackups(released.getLegId())))
-                .build());
+    /** Returns whether {@code named} is extra time, and other reservations will carry it once {@code change} is confirmed. */
+    private boolean movesExtraTime(Transaction.Member change, Reservation named) {
+        return Reservations.isExtraTime(named)
+                && change.getTransaction().listChanges().stream()
+                        .anyMatch(revision -> revision.getFeedId().equals(named.getFeedId())
+                                && revision.hasIntent()
+                                && revision.getIntent().getShiftS()
+                                        != feeds.getFeed(named).getIntent().getShiftS());
     }
 
     private void awaitReleases(List<ByteString> keys, PendingCall<Reservation> call, Runnable onReleased) {
@@ -474,12 +484,11 @@ public final class CustomerHandler {
     /** Returns the reservation with {@code key}, or the last replacement that the origin has made of it, unless that is released. */
     private Reservation getPresentVersion(ByteString key) {
         Reservation reservation = getExisting(key);
-        boolean mayBeAdopted = Reservations.wasConfirmed(reservation)
-                && !Reservations.isUnreleased(reservation)
-                && NamedPart.isExtraTime(reservation);
-        return reservation.getReplacedBy().isEmpty() && !reservation.hasGroupRelease() && !mayBeAdopted
+        boolean isExtraTime = Reservations.wasConfirmed(reservation) && Reservations.isExtraTime(reservation);
+        return reservation.getReplacedBy().isEmpty() && !isExtraTime
                 ? reservation
-                : NamedPart.resolve(feeds.getFeed(reservation), reservation).present();
+                : NamedPart.resolve(feeds.getFeed(reservation), reservation, feeds.getNowS())
+                        .present();
     }
 
     private void loadPresentVersion(Reservation reservation, PendingCall<?> call, Runnable handler) {
@@ -498,27 +507,10 @@ public final class CustomerHandler {
                                 .getAttempt()),
                         call,
                         () -> {
-                            checkTracked(getExisting(Reservations.createKey(reservation)));
+                            new LegacyExtraTimes(feeds, log)
+                                    .resolveInterval("request_id", getExisting(Reservations.createKey(reservation)));
                             handler.run();
                         }));
-    }
-
-    private void checkTracked(Reservation named) {
-        LegacyExtraTimes legacyExtraTimes = new LegacyExtraTimes(feeds, log);
-        if (Reservations.wasConfirmed(named) && !Reservations.isUnreleased(named) && NamedPart.isExtraTime(named)) {
-            FeedState feed = feeds.getFeed(named);
-            NamedPart part = NamedPart.resolve(feed, named);
-            if (part.isUntracked(feed)) {
-                throw new InvalidInputException(
-                        "request_id",
-                        "a revision has merged too many extensions to identify the extra time " + named.getRequestId()
-                                + "; nothing is released, so shorten the feed with a revision");
-            }
-            if (!Reservations.isUnreleased(part.present())) {
-                legacyExtraTimes.restoreEntries(feed, named);
-            }
-        }
-        legacyExtraTimes.checkInterval("request_id", named);
     }
 
     /** Passes the reservation to {@code handler}, once it is not one that may be confirmed but looks pending. */

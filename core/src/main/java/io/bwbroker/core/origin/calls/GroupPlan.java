@@ -7,7 +7,6 @@ import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.feed.FeedPlanner;
 import io.bwbroker.core.model.feed.FeedState;
-import io.bwbroker.core.model.feed.NamedPart;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.names.Identifiers;
@@ -208,10 +207,12 @@ final class GroupPlan {
         }
         for (Reservation member : plan.members()) {
             String memberId = createRequestId(feed, member, revision, revisionId);
-            members.add(member.toBuilder()
-                    .setRequestId(memberId)
-                    .setGroupId(group.getGroupId())
-                    .build());
+            Reservation.Builder named =
+                    member.toBuilder().setRequestId(memberId).setGroupId(group.getGroupId());
+            if (addsExtraTime(member)) {
+                named.getSegmentBuilder().setRequestId(memberId);
+            }
+            members.add(named.build());
             group.addRequestIds(memberId);
         }
         Set<String> recoveredIds = recovered == null ? Set.of() : Set.copyOf(recovered.getReleasedRequestIdsList());
@@ -219,7 +220,8 @@ final class GroupPlan {
                 .map(Reservation::getRequestId)
                 .filter(releasedId -> !recoveredIds.contains(releasedId))
                 .forEach(group::addReleasedRequestIds);
-        group.addChanges(change.setIntent(plan.intent()));
+        group.addChanges(change.setIntent(plan.intent().toBuilder().clearSegments())
+                .setKnownReleaseCount(feed.feed().getRecentReleasesCount()));
     }
 
     /**
@@ -260,8 +262,8 @@ final class GroupPlan {
     private String createRequestId(FeedState feed, Reservation member, FeedRevision revision, String revisionId) {
         boolean backup = !Reservations.isPrimary(member);
         boolean newBackup = backup && !feed.getIntent().containsBackups(member.getLegId());
-        boolean addsExtraTime = !member.getRequest().hasReplaces() && NamedPart.isExtraTime(member);
-        String requestId = revision.hasExtendS() && !newBackup && !addsExtraTime
+
+        String requestId = revision.hasExtendS() && !newBackup && !addsExtraTime(member)
                 ? sequences.createRequestId(group.getCustomer(), "revision-")
                 : member.getFeedId() + (backup ? ":backup" : "") + (newBackup ? "" : ":" + revisionId);
         while (!Identifiers.isValidRequestId(requestId)
@@ -270,6 +272,10 @@ final class GroupPlan {
             requestId = sequences.createRequestId(group.getCustomer(), "revision-");
         }
         return requestId;
+    }
+
+    private static boolean addsExtraTime(Reservation member) {
+        return !member.getRequest().hasReplaces() && Reservations.isExtraTime(member);
     }
 
     private void checkSize() {

@@ -75,19 +75,15 @@ public final class PartialReleases {
         }
         long nowMs = environment.getDomainTimeMs();
         FeedState feed = feeds.getFeed(named);
-        NamedPart part = NamedPart.resolve(feed, named);
-        if (part.isSingleRelease(feed, nowMs / 1000) || feed.feed().getDeleted()) {
+        NamedPart part = NamedPart.resolve(feed, named, nowMs / 1000);
+        if (part.isSingleRelease(feed) || feed.feed().getDeleted()) {
             return null;
         }
         FeedPlanner.Plan plan = new FeedPlanner(feed, nowMs / 1000).planRelease(part);
         List<Reservation> members = plan.members().stream()
                 .map(member -> member.toBuilder().setArrivalMs(nowMs).build())
                 .toList();
-        return new PartialRelease(
-                feed,
-                named.getRequestId(),
-                part.present(),
-                new FeedPlanner.Plan(plan.intent(), members, plan.releases()));
+        return new PartialRelease(feed, part, new FeedPlanner.Plan(plan.intent(), members, plan.releases()));
     }
 
     /** One planned release. */
@@ -95,13 +91,20 @@ public final class PartialReleases {
         private final FeedState feed;
         private final String requestId;
         private final Reservation present;
+        private final boolean isWhole;
         private final FeedPlanner.Plan plan;
 
-        private PartialRelease(FeedState feed, String requestId, Reservation present, FeedPlanner.Plan plan) {
+        private PartialRelease(FeedState feed, NamedPart part, FeedPlanner.Plan plan) {
             this.feed = feed;
-            this.requestId = requestId;
-            this.present = present;
+            this.requestId = part.named().getRequestId();
+            this.present = part.present();
+            this.isWhole = part.isWhole();
             this.plan = plan;
+        }
+
+        /** Returns false if carriers have terminated all of the time, so that only the intent changes. */
+        boolean endsReservations() {
+            return !plan.members().isEmpty() || !plan.releases().isEmpty();
         }
 
         List<Reservation> listRemainders() {
@@ -110,7 +113,7 @@ public final class PartialReleases {
 
         /** Runs {@code retry} if it must wait for a permit. {@code onConfirmed} receives the reservations whose release has begun. No other change of the feed may be in progress. */
         void start(PendingCall<Reservation> call, Runnable retry, Consumer<List<Reservation>> onConfirmed) {
-            if (plan.members().isEmpty()) {
+            if (isWhole) {
                 feeds.appendReleaseGroup(
                         present.getCustomer(),
                         requestId,
@@ -133,8 +136,12 @@ public final class PartialReleases {
                     .addChanges(FeedChange.newBuilder()
                             .setFeedId(feedId)
                             .setRequestId(present.getRequestId())
-                            .setDeletedRequestId(requestId)
-                            .setIntent(plan.intent()));
+                            .setDeletedRequestId(requestId));
+            if (plan.members().isEmpty()) {
+                transactions.applyChanges(group.build());
+                onConfirmed.accept(ending);
+                return;
+            }
             RequestQueue.Permit permit = flowControl.admitSetups(
                     call, plan.members().getFirst(), plan.members().size(), retry);
             if (permit == null) {

@@ -13,10 +13,12 @@ import io.bwbroker.core.migration.FeedMigration;
 import io.bwbroker.core.migration.FeedStore;
 import io.bwbroker.core.migration.LegacyDeposits;
 import io.bwbroker.core.migration.LegacyMembers;
+import io.bwbroker.core.migration.LegacySegments;
 import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.FeedEditor;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.HealthReport;
+import io.bwbroker.core.model.feed.RecoveredIntents;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.ledger.Disruptions;
@@ -33,7 +35,6 @@ import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedChange;
-import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.GroupRelease;
@@ -147,6 +148,17 @@ public final class Feeds implements FeedStore {
                 .toList();
     }
 
+    @Override
+    public Reservation findLastVersion(Reservation first) {
+        Reservation last = first;
+        for (Reservation next = first;
+                next != null && Reservations.getOriginalId(next).equals(Reservations.getOriginalId(first));
+                next = findReservation(first.getCustomer(), next.getReplacedBy())) {
+            last = next;
+        }
+        return last;
+    }
+
     /** Returns the arrival time that the stored members and releases of {@code group} have, or the present time if there is none. */
     public long getArrivalMs(Group group) {
         return LongStream.concat(
@@ -173,12 +185,18 @@ public final class Feeds implements FeedStore {
                 || cachedRecordCount != log.getRecordCount()
                 || !feed.feed().getFeedId().equals(Reservations.getFeedId(member))
                 || !feed.feed().getCustomer().equals(member.getCustomer())) {
-            feed = FeedState.load(log::find, member);
+            feed = LegacySegments.addSegments(log::find, FeedState.load(log::find, member));
             // A feed of one reservation may have no row, and then depends on the argument.
             cachedFeed = feed.reservations().size() > 1 ? feed : null;
             cachedRecordCount = log.getRecordCount();
         }
         return feed;
+    }
+
+    /** Returns null if the feed has no row. */
+    public @Nullable FeedState findStored(String customer, String feedId) {
+        FeedState feed = FeedState.findStored(log::find, customer, feedId);
+        return feed == null ? null : LegacySegments.addSegments(log::find, feed);
     }
 
     /** Returns the requests without an outcome that change a feed. */
@@ -335,7 +353,8 @@ public final class Feeds implements FeedStore {
                     change,
                     membersByFeedId.getOrDefault(change.getFeedId(), List.of()),
                     releasedByFeedId.getOrDefault(change.getFeedId(), List.of()));
-            if (!change.getDeletedRequestId().isEmpty()) {
+            if (!change.getDeletedRequestId().isEmpty()
+                    && group.getRequestIdsCount() + group.getReleasedRequestIdsCount() > 0) {
                 appendReleaseGroup(
                         group.getCustomer(),
                         change.getDeletedRequestId(),
@@ -346,21 +365,17 @@ public final class Feeds implements FeedStore {
                 revisedIds.add(change.getFeedId());
                 FeedEditor editor = getEditor.apply(
                         Objects.requireNonNull(findFeedMember(group.getCustomer(), change.getRequestId())));
-                Feed feed = editor.getState().feed();
                 // The recovery may have returned later changes, whose intent stays.
-                FeedIntent intent =
-                        recovered && feed.getChangedMs() > arrivalMs ? feed.getIntent() : change.getIntent();
-                editor.applyChange(change.toBuilder().setIntent(intent).build(), group.getGroupId(), arrivalMs);
+                boolean isOutdated = recovered && editor.getState().feed().getChangedMs() > arrivalMs;
+                editor.applyChange(
+                        isOutdated ? change.toBuilder().clearIntent().build() : change,
+                        findReservation(group.getCustomer(), change.getDeletedRequestId()),
+                        group.getGroupId(),
+                        arrivalMs);
             }
-        }
-        if (!recovered) {
-            members.forEach(member -> keepConcurrentRelease(editorsByFeedId.get(member.getFeedId()), member));
         }
         boolean reroute = !members.isEmpty() && members.getFirst().getRequest().getReroute();
         editorsByFeedId.forEach((feedId, editor) -> {
-            if (!recovered) {
-                editor.keepExtraTimes(getNowS());
-            }
             LogRecord.Builder record = createRecord(
                     editor.buildState(),
                     Event.newBuilder().setCause(reroute ? "reroute" : "").build());
@@ -377,20 +392,6 @@ public final class Feeds implements FeedStore {
             log.append(record);
         });
         return releasing;
-    }
-
-    /** The release of a primary's only reservation leaves the interval unchanged, since it does not know of the decided {@code member}. */
-    private void keepConcurrentRelease(@Nullable FeedEditor editor, Reservation member) {
-        if (editor == null || member.getRequest().hasReplaces() || !editor.lacksTimeBefore(member)) {
-            return;
-        }
-        Reservation first = findReservation(member.getCustomer(), member.getFeedId());
-        while (first != null && !first.getReplacedBy().isEmpty()) {
-            first = findReservation(member.getCustomer(), first.getReplacedBy());
-        }
-        if (first != null) {
-            editor.keepConcurrentRelease(first, member);
-        }
     }
 
     /** Records, for the refund of {@code requestId}, that its release has bought {@code remainders} and released {@code releasedIds}. */
@@ -478,11 +479,9 @@ public final class Feeds implements FeedStore {
         } else if (isDeposited) {
             restoreRow(editor, before);
         } else {
-            editor.selectLatestIntent(before, receipt, member);
+            new RecoveredIntents(editor).selectLatestIntent(before, receipt, member);
         }
-        if (!isDeposited) {
-            editor.keepExtraTimes(getNowS());
-        }
+
         Event.Builder cause = Event.newBuilder();
         member.getDisruptionsList().stream()
                 .filter(Disruptions::isTermination)
@@ -616,16 +615,20 @@ public final class Feeds implements FeedStore {
         releasing.forEach(editor::putReservation);
         Feed before = editor.getState().feed();
         if (!isChange(member)) {
-            editor.addFirst(
-                    member,
-                    before.getLacksFirst()
-                            && Deposits.getRow(
-                                                    log::find,
-                                                    StoreKeys.createFeedKey(
-                                                            member.getCustomer(), member.getRequestId()))
-                                            .getDepositId()
-                                    == 0);
+            new RecoveredIntents(editor)
+                    .addFirst(
+                            member,
+                            before.getLacksFirst()
+                                    && Deposits.getRow(
+                                                            log::find,
+                                                            StoreKeys.createFeedKey(
+                                                                    member.getCustomer(), member.getRequestId()))
+                                                    .getDepositId()
+                                            == 0);
         } else {
+            if (member.hasIntent() && !confirming) {
+                new RecoveredIntents(editor).applyMemberIntent(member);
+            }
             editor.addMember(member, old);
             if (findDeposited(member) != null) {
                 restoreRow(editor, before);
@@ -637,10 +640,12 @@ public final class Feeds implements FeedStore {
     private void restoreRow(FeedEditor editor, Feed before) {
         boolean isWhole = Deposits.getRow(log::find, StoreKeys.createFeedKey(before.getCustomer(), before.getFeedId()))
                 .hasFeed();
-        editor.restoreSettings(
-                isWhole
-                        ? before
-                        : LegacyDeposits.completeFeed(before, editor.getState().feed()));
+        new RecoveredIntents(editor)
+                .restoreRow(
+                        isWhole
+                                ? before
+                                : LegacyDeposits.completeFeed(
+                                        before, editor.getState().feed()));
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.bwbroker.core.migration.LegacyDeposits;
 import io.bwbroker.core.model.feed.DepositedRows;
 import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.RecoveredIntents;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.names.Identifiers;
@@ -149,7 +150,7 @@ public record DepositRebuilder(
                 return;
             }
             // A receipt has returned a later change.
-            row.setIntent(before.getIntent())
+            row.setIntent(RecoveredIntents.mergeSegments(latest.getIntent(), before.getIntent()))
                     .setChangedBy(before.getChangedBy())
                     .setChangedMs(before.getChangedMs())
                     .setDeleted(before.getDeleted() || latest.getDeleted());

@@ -95,14 +95,13 @@ public final class PendingReleases {
 
     /** Returns whether no release of the feed remains pending. */
     private boolean appendFeed(ReleasePage page, FeedRelease release) {
-        FeedState feed = Objects.requireNonNull(FeedState.findStored(log::find, release.customer, release.feedId));
+        FeedState feed = Objects.requireNonNull(feeds.findStored(release.customer, release.feedId));
         FeedEditor editor = new FeedEditor(feed).clearPendingReleases();
         log.appendAtomically(() -> {
             for (PendingRelease pending : feed.feed().getPendingReleasesList()) {
                 page.appendReleases(editor, pending);
             }
-            log.append(feeds.createRecord(
-                    editor.keepExtraTimes(feeds.getNowS()).buildState(), Event.getDefaultInstance()));
+            log.append(feeds.createRecord(editor.buildState(), Event.getDefaultInstance()));
         });
         return editor.getState().feed().getPendingReleasesCount() == 0;
     }

@@ -2,8 +2,8 @@ package io.bwbroker.core.origin.requests;
 
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.FeedTerms;
 import io.bwbroker.core.model.feed.Reservations;
-import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.origin.feeds.Feeds;
 import io.bwbroker.core.origin.feeds.ReleasePage;
@@ -87,7 +87,7 @@ public final class GroupSize {
         for (FeedChange change : group.getChangesList()) {
             for (Reservation booked :
                     Objects.requireNonNull(feedsById.get(change.getFeedId())).listBooked()) {
-                Reservation revised = Revisions.applyTerms(change.getRevision(), booked);
+                Reservation revised = FeedTerms.applyRevision(booked, change.getRevision());
                 byteCount += revised.equals(booked) ? 0 : estimateRowBytes(revised);
             }
         }

@@ -7,10 +7,10 @@ import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.migration.LegacyExtraTimes;
 import io.bwbroker.core.model.feed.BackupLegs;
-import io.bwbroker.core.model.feed.ExtraTimes;
 import io.bwbroker.core.model.feed.FeedLabels;
 import io.bwbroker.core.model.feed.FeedPlanner;
 import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.FeedTerms;
 import io.bwbroker.core.model.feed.NamedPart;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.feed.Revisions;
@@ -127,17 +127,18 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
                         // own.
                         assigned.setFeedId(backup.getRequestId()).clearLegId();
                     } else {
-                        inheritLabels(assigned, FeedLabels.getLabels(feed.feed()));
+                        FeedTerms.applyToChange(assigned, FeedLabels.getLabels(feed.feed()));
                         if (joinedLegs.add(List.of(assigned.getFeedId(), legId))) {
                             assigned.setLegId(legId);
                             if (feed.getIntent().containsBackups(legId) && backup.getStartS() > feeds.getNowS()) {
-                                ExtraTimes.markExtraTime(assigned, feed.getIntent());
+                                Reservations.markExtraTime(assigned, backup.getRequestId(), feed.getIntent());
                             }
                         }
                     }
                 } else if (!lacksFeed(sibling)) {
                     assigned.setFeedId(Reservations.getFeedId(sibling));
-                    inheritLabels(assigned, Requests.getEffective(sibling).getLabelsMap());
+                    FeedTerms.applyToChange(
+                            assigned, Requests.getEffective(sibling).getLabelsMap());
                 }
                 membersById.put(backup.getRequestId(), assigned.build());
             }
@@ -172,16 +173,18 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
         return feeds.getFeed(member);
     }
 
-    /** Plans and validates the normalized {@code revision}, whose result is {@code intent}. The members have no request IDs yet. */
+    /** Plans and validates the normalized {@code revision}, which asks for {@code requested}. The members have no request IDs yet. */
     public FeedPlanner.Plan resolveRevision(
-            FeedState feed, FeedRevision revision, FeedIntent intent, boolean splitsGaps) {
+            FeedState feed, FeedRevision revision, FeedIntent requested, boolean splitsGaps) {
         long nowMs = environment.getDomainTimeMs();
         long nowS = nowMs / 1000;
+        boolean endsNow = Revisions.cutsRunningExtraTime(feed.getIntent(), requested, nowS);
+        FeedIntent intent = endsNow ? requested.toBuilder().setEndS(nowS).build() : requested;
         FeedPlanner planner = createPlanner(feed, revision, nowS, splitsGaps);
         if (feed.feed().getReleased() && !revision.getRelease()) {
             throw createReleasedError("feed_id", feed);
         }
-        if (!revision.getRelease() && !Revisions.hasOnlyTerms(revision)) {
+        if (!revision.getRelease() && !Revisions.hasOnlyTerms(revision) && !endsNow) {
             RequestSyntax.computeDurationS(intent.getStartS(), intent.getEndS());
             checkEnd(intent.getEndS(), nowS);
             if (intent.getStartS() != feed.getIntent().getStartS()) {
@@ -201,6 +204,9 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
                                 .filter(member -> !member.getRequest().hasReplaces())
                                 .count()
                         - plan.releases().size());
+        if (revision.hasExtendS()) {
+            checkRowSize("feed_id", feed);
+        }
         List<Reservation> members = new ArrayList<>();
         for (Reservation planned : plan.members()) {
             checkSites(planned.getSource(), planned.getDestination());
@@ -475,10 +481,10 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
                 .setMbps(Reservations.isPrimary(base) ? leg.getMbps() : last.getMbps())
                 .addAllPath(last.getPathList());
         setInterval(reservation, request, startS);
-        ExtraTimes.markExtraTime(reservation, feed.getIntent());
+        Reservations.markExtraTime(reservation, reservation.getRequestId(), feed.getIntent());
         reservation.setMayShareLinks(!Reservations.hasSites(last, leg)
                 || !listFailedLinks(last, reservation).isEmpty());
-        inheritLabels(
+        FeedTerms.applyToChange(
                 reservation,
                 Requests.getEffective(Reservations.isBooked(base) ? base : last).getLabelsMap());
         if (!reservation.getMayShareLinks() && Reservations.isOnFixedPath(last)) {
@@ -494,20 +500,25 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
     /** The loser of a race is refused rather than rejected, so a reservation that was replaced passes here. */
     private void resolveReplacement(Reservation.Builder reservation, ReservationRequest sent, long nowS) {
         Reservation named = getConfirmed("replaces", reservation.getCustomer(), sent.getReplaces());
-        if (isReleasedWithoutReplacement(named)) {
+        if (isReleasedWithoutReplacement(named) && (named.getNeverConfirmed() || !Reservations.isExtraTime(named))) {
             throw createReleasedError("replaces", named);
         }
         feeds.checkIndexed();
+        new LegacyExtraTimes(feeds, log).resolveInterval("replaces", named);
         FeedState feed = feeds.getFeed(named);
         if (feed.feed().getReleased() && feed.feed().getDeleted()) {
             throw createReleasedError("replaces", feed);
         }
-        NamedPart part = NamedPart.resolveReplaced(feed, named);
+
+        NamedPart part = NamedPart.resolve(feed, named, nowS);
         Reservation old = part.present();
-        if (!Reservations.getOriginalId(old).equals(Reservations.getOriginalId(named))) {
+        if (isReleasedWithoutReplacement(named) && !Reservations.isUnreleased(old)) {
             throw createReleasedError("replaces", named);
         }
-        new LegacyExtraTimes(feeds, log).checkInterval("replaces", named);
+        if (part.startS() == part.endS()) {
+            throw new InvalidInputException(
+                    "replaces", "the extra time " + named.getRequestId() + " is no longer a part of its feed");
+        }
         ReservationRequest request =
                 sent.toBuilder().setReplaces(old.getRequestId()).build();
         reservation
@@ -532,8 +543,11 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
                                 .setDurationS(part.endS() - part.startS())
                                 .build(),
                 request.hasStartS() ? request.getStartS() : part.startS());
-        ExtraTimes.replaceExtraTime(reservation, part, feed.getIntent());
-        if (part.hasOtherTime(nowS)) {
+        FeedTerms.applyToChange(reservation, Map.of());
+        if (Reservations.isExtraTime(named)) {
+            Reservations.markExtraTime(reservation, reservation.getRequestId(), feed.getIntent());
+        }
+        if (!part.isWhole() && Reservations.isUnreleased(old)) {
             keepOtherTime(reservation, part);
         }
         boolean running = old.getStartS() <= nowS && nowS < old.getEndS();
@@ -559,11 +573,12 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
                             + " would affect other time; release the extra time, or revise the feed");
         }
         replacement.setStartS(old.getStartS()).setEndS(changesEnd ? replacement.getEndS() : old.getEndS());
-    }
-
-    private static void inheritLabels(Reservation.Builder reservation, Map<String, String> labels) {
-        if (reservation.getRequest().getLabelsCount() == 0 && !labels.isEmpty()) {
-            reservation.setEffectiveRequest(reservation.getRequest().toBuilder().putAllLabels(labels));
+        if (!Reservations.getOriginalId(old).equals(Reservations.getOriginalId(part.named()))) {
+            // The request IDs of the other time continue to resolve to it.
+            replacement
+                    .setOriginalRequestId(Reservations.getOriginalId(old))
+                    .setBranch(old.getBranch())
+                    .setStartMoveCount(old.getStartMoveCount());
         }
     }
 
@@ -670,9 +685,17 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
             throw new InvalidInputException(
                     field, "a feed may have at most " + MAX_FEED_SIZE + " unreleased reservations");
         }
-        if (addedCount > 0 && feed.feed().getSerializedSize() > MAX_FEED_ROW_BYTES) {
+        if (addedCount > 0) {
+            checkRowSize(field, feed);
+        }
+    }
+
+    private static void checkRowSize(String field, FeedState feed) {
+        if (feed.feed().getSerializedSize() > MAX_FEED_ROW_BYTES) {
             throw new InvalidInputException(
-                    field, "the feed's legs and unfinished releases need more than " + MAX_FEED_ROW_BYTES + " bytes");
+                    field,
+                    "the feed's legs, segments and unfinished releases need more than " + MAX_FEED_ROW_BYTES
+                            + " bytes");
         }
     }
 

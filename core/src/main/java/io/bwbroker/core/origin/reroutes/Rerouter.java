@@ -414,7 +414,7 @@ public final class Rerouter {
         if (hasUnrecordedRefusal(watch)) {
             return null;
         }
-        FeedState feed = FeedState.findStored(log::find, watch.getCustomer(), watch.getFeedId());
+        FeedState feed = feeds.findStored(watch.getCustomer(), watch.getFeedId());
         if (feed == null
                 || (operations.resumeRecoveredMembers(feed) != null
                         && feed.feed().getPendingReleasesCount() > 0)) {

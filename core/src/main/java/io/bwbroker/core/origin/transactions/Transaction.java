@@ -26,6 +26,7 @@ import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.PendingBorders;
 import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.FeedChange;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LogRecord;
@@ -234,6 +235,10 @@ public final class Transaction {
             awaitsLostAttempt = false;
             renegotiate();
         }
+    }
+
+    public List<FeedChange> listChanges() {
+        return group == null ? List.of() : group.getChangesList();
     }
 
     public boolean isDecided() {

@@ -1080,6 +1080,34 @@ class SyncIT extends SyncFixture {
     }
 
     @Test
+    void overwriteEndsRunningExtraTime() throws Exception {
+        Instant start = Instant.now().truncatedTo(SECONDS);
+        Instant end = start.plusSeconds(15);
+        String row = "overtime,west-1,studio,6," + start + "," + end + ",yes,m1";
+runSync(0, "", row);
+        runCommand(0, "extend extra overtime --duration 30m");
+        Thread.sleep(Duration.between(Instant.now(), end.plusSeconds(2)));
+
+        for (int count = 0; count < 2; count++) {
+            runSync(0, " --overwrite --allow-running", row);
+
+            assertThat(getFeed("overtime").state()).isEqualTo("ended");
+            assertThat(getWest().get("overtime:extra").orElseThrow().isBooked()).isFalse();
+        }
+    }
+
+    @Test
+    void releasesNoUnreplacedExtensionThatItsRowIncludes() throws Exception {
+        runSync(0, "", createRow("included"));
+        runCommand(0, "extend extra included --duration 30m");
+        runSync(0, "", createRow("included", "19:00", "21:30"));
+
+        assertThat(runCommand(2, "release included:extra")).contains("nothing was released");
+
+        assertLegs("included", "19:00", "21:30", "primary");
+    }
+
+    @Test
     void releasesNoExtraTimeThatTheRowOfADelayedFeedIncludes() throws Exception {
         runSync(0, "", createRow("absorbed"));
         runCommand(0, "extend extra absorbed --duration 30m");

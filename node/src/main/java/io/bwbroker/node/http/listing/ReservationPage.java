@@ -2,6 +2,7 @@ package io.bwbroker.node.http.listing;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Suppliers;
+import io.bwbroker.core.migration.LegacySegments;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.History;
@@ -137,9 +138,10 @@ public final class ReservationPage implements ChunkSource {
                                         StoreKeys.Table.OPEN_RESERVATION.createKey(Reservations.createKey(reservation)),
                                         Reservation.parser())
                         == null;
-        return recovered || isSubstitute(reservation)
+        FeedState feed = recovered || isSubstitute(reservation)
                 ? FeedState.load(history.view()::get, reservation)
                 : FeedState.findStartedBy(history.view()::get, reservation);
+        return feed == null ? null : LegacySegments.addSegments(history.view()::get, feed);
     }
 
     /** Returns whether {@code reservation} stands for the first reservation of its feed, which a restore has lost. */

@@ -1,0 +1,139 @@
+package io.bwbroker.core.model.feed;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeMap;
+import com.google.common.collect.TreeRangeSet;
+import com.google.common.hash.Hashing;
+import io.bwbroker.proto.FeedIntentOrBuilder;
+import io.bwbroker.proto.FeedLeg;
+import io.bwbroker.proto.FeedSegment;
+import io.bwbroker.proto.FeedSegmentList;
+import io.bwbroker.proto.Reservation;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** The segments of one leg, which do not overlap. A mutable copy. */
+public final class LegSegments {
+    /** The values have no times, so that adjacent main time coalesces. */
+    private final RangeMap<Long, FeedSegment> segmentsByTime = TreeRangeMap.create();
+
+    public LegSegments() {}
+
+    public LegSegments(FeedIntentOrBuilder intent, String legId) {
+        listSegments(intent, legId).forEach(this::putSegment);
+    }
+
+    /** Returns false for an intent from a receipt, or from format version 4 or earlier. */
+    public static boolean hasSegments(FeedIntentOrBuilder intent) {
+        return intent.containsSegments("");
+    }
+
+    /** Returns the primary's ID, and then those of the backups in order. */
+    public static SortedSet<String> listLegIds(FeedIntentOrBuilder intent) {
+        SortedSet<String> legIds = new TreeSet<>(intent.getBackupsMap().keySet());
+        legIds.add("");
+        return legIds;
+    }
+
+    public static List<FeedSegment> listSegments(FeedIntentOrBuilder intent, String legId) {
+        return intent.getSegmentsOrDefault(legId, FeedSegmentList.getDefaultInstance())
+                .getEntriesList();
+    }
+
+    public static boolean isExtraTime(FeedSegment segment) {
+        return !segment.getRequestId().isEmpty() || segment.hasRequestIdHash();
+    }
+
+    /** Returns the segments of the extra time that {@code named} stands for. A cut in its middle leaves two. */
+    public static List<FeedSegment> listExtraTime(FeedIntentOrBuilder intent, Reservation named) {
+        String requestId = Reservations.getSegmentId(named);
+        return requestId.isEmpty()
+                ? List.of()
+                : listSegments(intent, named.getLegId()).stream()
+                        .filter(segment -> segment.hasRequestIdHash()
+                                ? segment.getRequestIdHash() == computeHash(requestId)
+                                : segment.getRequestId().equals(requestId))
+                        .toList();
+    }
+
+    /** Returns the {@code FeedSegment.request_id_hash} of {@code requestId}. */
+    public static long computeHash(String requestId) {
+        return Hashing.farmHashFingerprint64().hashUnencodedChars(requestId).asLong();
+    }
+
+    public static FeedSegment createSegment(long startS, long endS) {
+        return FeedSegment.newBuilder().setStartS(startS).setEndS(endS).build();
+    }
+
+    public static FeedSegment moveSegment(FeedSegment segment, Range<Long> time) {
+        return segment.toBuilder()
+                .setStartS(time.lowerEndpoint())
+                .setEndS(time.upperEndpoint())
+                .build();
+    }
+
+    public static FeedSegment shiftSegment(FeedSegment segment, long shiftS) {
+        return moveSegment(segment, createRange(segment.getStartS() + shiftS, segment.getEndS() + shiftS));
+    }
+
+    /** Returns {@code segment} with the sites and bandwidth of {@code member}, if that is a primary that differs from {@code intent}. */
+    public static FeedSegment addValues(FeedSegment segment, FeedIntentOrBuilder intent, Reservation member) {
+        FeedLeg values = Reservations.getLeg(member);
+        return (Reservations.isPrimary(member) && !values.equals(intent.getPrimary())
+                        ? segment.toBuilder().setValues(values)
+                        : segment.toBuilder().clearValues())
+                .build();
+    }
+
+    public static Range<Long> getTime(FeedSegment segment) {
+        return createRange(segment.getStartS(), segment.getEndS());
+    }
+
+    /** The result is empty unless {@code startS} is before {@code endS}. */
+    public static Range<Long> createRange(long startS, long endS) {
+        return Range.closedOpen(Math.min(startS, endS), endS);
+    }
+
+    /** Overwrites the time of {@code segment}. */
+    public void putSegment(FeedSegment segment) {
+        if (segment.getStartS() < segment.getEndS()) {
+            segmentsByTime.putCoalescing(
+                    getTime(segment),
+                    segment.toBuilder().clearStartS().clearEndS().build());
+        }
+    }
+
+    public void removeTime(Range<Long> time) {
+        segmentsByTime.remove(time);
+    }
+
+    /** Returns the segments, clipped to {@code time}. */
+    public List<FeedSegment> listWithin(Range<Long> time) {
+        return time.isEmpty()
+                ? List.of()
+                : segmentsByTime.subRangeMap(time).asMapOfRanges().entrySet().stream()
+                        .map(entry -> moveSegment(entry.getValue(), entry.getKey()))
+                        .toList();
+    }
+
+    public RangeSet<Long> getTime() {
+        return TreeRangeSet.create(segmentsByTime.asMapOfRanges().keySet());
+    }
+
+    /** Returns the gapless time that {@code seed}, which must not be empty, forms with the segments. */
+    Range<Long> findRun(Range<Long> seed) {
+        RangeSet<Long> time = getTime();
+        time.add(seed);
+        return Objects.requireNonNull(time.rangeContaining(seed.lowerEndpoint()));
+    }
+
+    public FeedSegmentList toList() {
+        return FeedSegmentList.newBuilder()
+                .addAllEntries(listWithin(Range.all()))
+                .build();
+    }
+}
