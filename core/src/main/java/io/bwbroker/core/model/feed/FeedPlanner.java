@@ -33,6 +33,25 @@ public final class FeedPlanner {
     /** {@code members} are undecided, and lack their request ID and arrival time. The path of each is the route to try first. An inherited fixed path may lead to another domain. */
     public record Plan(FeedIntent intent, List<Reservation> members, List<Reservation> releases) {}
 
+    /**
+     * A choice between plans that give the same segments.
+     *
+     * @param splitsGaps no reservation that closes a gap spans a time at which it would have to avoid another route
+     * @param primaryPath the route to which the primary moves, so that a backup can be diverse from it. It is empty if the origin is to
+     *     search for one, and null if the primary stays.
+     */
+    public record Variant(boolean splitsGaps, @Nullable List<String> primaryPath) {
+        public static final Variant DEFAULT = new Variant(false, null);
+
+        public Variant withSplitGaps() {
+            return new Variant(true, primaryPath);
+        }
+
+        public Variant withPrimaryPath(List<String> path) {
+            return new Variant(splitsGaps, path);
+        }
+    }
+
     /** The part {@code [startS, endS)} of a leg, and the reservation that carries it or that it replaces. */
     private record Part(@Nullable Reservation old, long startS, long endS) {}
 
@@ -47,22 +66,21 @@ public final class FeedPlanner {
     /** Selects the backups that are to be diverse from another backup, rather than from the primary. */
     private final Predicate<Reservation> followsOtherBackup;
 
-    private final boolean splitsGaps;
+    private final Variant variant;
 
     public FeedPlanner(FeedState state, long nowS) {
-        this(state, nowS, Exclusions.NONE, _ -> false, false);
+        this(state, nowS, Exclusions.NONE, _ -> false, Variant.DEFAULT);
     }
 
-    /** With {@code splitsGaps}, no reservation that closes a gap spans a time at which it would have to avoid another route. */
     public FeedPlanner(
             FeedState state,
             long nowS,
             Exclusions pathExclusions,
             Predicate<Reservation> followsOtherBackup,
-            boolean splitsGaps) {
+            Variant variant) {
         this.followsOtherBackup = followsOtherBackup;
         this.pathExclusions = pathExclusions;
-        this.splitsGaps = splitsGaps;
+        this.variant = variant;
         this.state = state;
         this.nowS = nowS;
         this.sharingBackupIds = Suppliers.memoize(() -> state.listSharingBackupIds(nowS));
@@ -89,16 +107,16 @@ public final class FeedPlanner {
         }
         List<Reservation> members = new ArrayList<>();
         Set<String> usedIds = new HashSet<>();
-        RangeSet<Long> boughtPrimaryTime = TreeRangeSet.create();
 
         FeedIntent.Builder segmented = state.getIntent().toBuilder();
         new IntentEditor(segmented).applyRevision(intent);
         FeedIntent target = segmented.build();
         List<Reservation> booked = state.listBooked();
         ListMultimap<String, Reservation> bookedByLegId = Multimaps.index(booked, Reservation::getLegId);
-        NavigableSet<Long> primaryChangesS = splitsGaps ? listRouteChangesS(Reservations::isPrimary) : new TreeSet<>();
+        NavigableSet<Long> primaryChangesS =
+                variant.splitsGaps ? listRouteChangesS(Reservations::isPrimary) : new TreeSet<>();
         NavigableSet<Long> backupChangesS =
-                splitsGaps ? listRouteChangesS(part -> !Reservations.isPrimary(part)) : new TreeSet<>();
+                variant.splitsGaps ? listRouteChangesS(part -> !Reservations.isPrimary(part)) : new TreeSet<>();
         for (String legId : LegSegments.listLegIds(target)) {
             for (Part part : divideLeg(
                     intent,
@@ -109,11 +127,8 @@ public final class FeedPlanner {
                 if (part.old != null) {
                     usedIds.add(part.old.getRequestId());
                 }
-                if (!isUnchanged(part, intent, revision) && !keepsOtherDiversity(part, intent, boughtPrimaryTime)) {
+                if (!isUnchanged(part, intent, revision) && !keepsOtherDiversity(part, intent)) {
                     members.add(createMember(part, target, legId, revision));
-                    if (legId.isEmpty()) {
-                        boughtPrimaryTime.add(Range.closedOpen(part.startS, part.endS));
-                    }
                 }
             }
         }
@@ -311,23 +326,23 @@ public final class FeedPlanner {
 
     private boolean isUnchanged(Part part, FeedIntent intent, FeedRevision revision) {
         Reservation old = part.old;
-        List<String> path = revision.getPath().getLinksList();
+        List<String> path = Objects.requireNonNullElse(
+                variant.primaryPath, revision.getPath().getLinksList());
         return old != null
                 && hasSameValues(old, part, intent)
                 && (Reservations.isPrimary(old)
-                        ? path.isEmpty() || path.equals(old.getPathList())
+                        ? (path.isEmpty() && variant.primaryPath == null) || path.equals(old.getPathList())
                         : degraded.get()
                                 || (!sharingBackupIds.get().contains(old.getRequestId())
                                         && pathExclusions.allowsRoute(Reservations.getRoute(old))));
     }
 
-    /** A new part of the primary avoids every backup that stays, so only one beside an unchanged primary may share its links. */
-    private boolean keepsOtherDiversity(Part part, FeedIntent intent, RangeSet<Long> boughtPrimaryTime) {
+    /** A backup that follows another one may share the primary's links. */
+    private boolean keepsOtherDiversity(Part part, FeedIntent intent) {
         Reservation old = part.old;
         return old != null
                 && !Reservations.isPrimary(old)
                 && hasSameValues(old, part, intent)
-                && !boughtPrimaryTime.intersects(Range.closedOpen(part.startS, part.endS))
                 && followsOtherBackup.test(old);
     }
 
@@ -346,6 +361,12 @@ public final class FeedPlanner {
                 && intent.getStartS() != state.getIntent().getStartS()
                 && part.startS == getPlanStartS(intent)) {
             member.setStartMoveCount(member.getStartMoveCount() + 1);
+        }
+        if (legId.isEmpty() && variant.primaryPath != null) {
+            member.clearPath()
+                    .addAllPath(variant.primaryPath)
+                    .getEffectiveRequestBuilder()
+                    .setProtectable(true);
         }
         FeedTerms.applyToPlanned(member.getEffectiveRequestBuilder(), state.feed(), legId, findTemplate(part, legId));
         return member.setEffectiveRequest(FeedTerms.applyRevision(member.getEffectiveRequest(), legId, revision))

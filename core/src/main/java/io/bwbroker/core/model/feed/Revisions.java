@@ -176,7 +176,7 @@ public final class Revisions {
         return Math.max(endChangeS, Math.min(0, startChangeS));
     }
 
-    static boolean isCleared(FeedRevision revision, String field) {
+    public static boolean isCleared(FeedRevision revision, String field) {
         return revision.getClearedFieldsList().contains(field);
     }
 

@@ -91,18 +91,18 @@ public record FeedHandler(
                 customer,
                 feedId,
                 RequestSyntax.normalizeRevision(revision),
-                new GapSplits(scheduler, resolver, planQuoter),
+                new PlanSelector(scheduler, resolver, planQuoter),
                 call);
     }
 
     private void quoteRevision(
-            String customer, String feedId, FeedRevision normalized, GapSplits splits, PendingCall<FeedStatus> call) {
-        Runnable retry = () -> quoteRevision(customer, feedId, normalized, splits, call);
+            String customer, String feedId, FeedRevision normalized, PlanSelector plans, PendingCall<FeedStatus> call) {
+        Runnable retry = () -> quoteRevision(customer, feedId, normalized, plans, call);
         loadFeed(customer, feedId, Reply.Kind.NOT_FOUND, call, feed -> {
             Revisions.checkPreconditions(feed, normalized);
             FeedPlanner.Plan plan =
-                    splits.resolveRevision(feed, normalized, Revisions.reviseIntent(feed.getIntent(), normalized));
-            if (splits.awaitQuotes(call, retry)) {
+                    plans.resolveRevision(feed, normalized, Revisions.reviseIntent(feed.getIntent(), normalized));
+            if (plans.awaitQuotes(call, retry)) {
                 return;
             }
             FeedStatus.Builder quote = FeedStatus.newBuilder()

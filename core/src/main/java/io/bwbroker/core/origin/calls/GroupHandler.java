@@ -63,7 +63,7 @@ public record GroupHandler(
             Group group,
             Map<String, ReservationRequest> requests,
             Map<String, FeedRevision> revisions,
-            GapSplits splits) {
+            PlanSelector plans) {
         /** Returns the request IDs by which the call names the feeds that it changes. */
         List<String> listReferencedIds() {
             return Stream.concat(
@@ -118,8 +118,7 @@ public record GroupHandler(
                         .build(),
                 requests,
                 revisions,
-                new GapSplits(scheduler, resolver, planQuoter));
-        call.onTimeout(() -> call.runHandler(() -> answerPending(submission, call)));
+                new PlanSelector(scheduler, resolver, planQuoter));
         loadAndStart(submission, call);
     }
 
@@ -151,6 +150,8 @@ public record GroupHandler(
     }
 
     private void loadAndStart(Submission submission, PendingCall<GroupStatus> call) {
+        // The quotes that may have preceded this set a handler of their own.
+        call.onTimeout(() -> call.runHandler(() -> answerPending(submission, call)));
         List<String> requestIds = new ArrayList<>(submission.requests.keySet());
         requestIds.addAll(submission.listReferencedIds());
         feeds.prefetch(
@@ -189,14 +190,14 @@ public record GroupHandler(
                         .build(),
                 submission.requests,
                 submission.revisions,
-                submission.splits);
+                submission.plans);
         Group group = plan.getGroup();
         List<Reservation> members = plan.getMembers();
         if (members.stream().anyMatch(member -> customers.awaitOtherChange(member, call, retry))
                 || group.getChangesList().stream()
                         .anyMatch(change ->
                                 customers.awaitOtherChange(group.getCustomer(), change.getFeedId(), call, retry))
-                || submission.splits.awaitQuotes(call, retry)) {
+                || submission.plans.awaitQuotes(call, retry)) {
             return;
         }
         if (members.isEmpty() && log.isBacklogHalfFull()) {

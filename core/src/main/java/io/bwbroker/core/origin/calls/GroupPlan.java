@@ -40,7 +40,7 @@ final class GroupPlan {
     private final Sequences sequences;
     private final RequestResolver resolver;
     private final Feeds feeds;
-    private final GapSplits splits;
+    private final PlanSelector plans;
     private final Group.Builder group;
     private final List<Reservation> members = new ArrayList<>();
     /** The feeds that the confirmation writes, by ID. */
@@ -56,8 +56,8 @@ final class GroupPlan {
             Group submitted,
             Map<String, ReservationRequest> requests,
             Map<String, FeedRevision> revisions,
-            GapSplits splits) {
-        this.splits = splits;
+            PlanSelector plans) {
+        this.plans = plans;
         this.state = state;
         this.log = log;
         this.sequences = sequences;
@@ -192,7 +192,7 @@ final class GroupPlan {
             Revisions.checkPreconditions(feed, revision);
         }
         FeedPlanner.Plan plan = recovered == null
-                ? splits.resolveRevision(feed, revision, Revisions.reviseIntent(feed.getIntent(), revision))
+                ? plans.resolveRevision(feed, revision, Revisions.reviseIntent(feed.getIntent(), revision))
                 : planRemainder(feed, revision, recovered);
         if (plan == null) {
             group.addChanges(change.setSuperseded(true));
@@ -247,7 +247,7 @@ final class GroupPlan {
                     feed,
                     revision,
                     hasIntent ? feed.getIntent() : Revisions.reviseIntent(feed.getIntent(), revision),
-                    /* splitsGaps= */ false);
+                    FeedPlanner.Variant.DEFAULT);
             return lacksMembers || plan.members().isEmpty() ? plan : null;
         } catch (InvalidInputException e) {
             if (lacksMembers) {

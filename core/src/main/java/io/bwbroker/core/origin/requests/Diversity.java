@@ -20,8 +20,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the reservations that a member of a transaction must be diverse from. A primary avoids every backup of the same time. A
- * backup avoids the leg that its {@code diverse_from} names, and by default the primary. In a revision it also avoids the primary, unless
+ * Finds the reservations that a member of a transaction must be diverse from. A primary avoids the backups of the same time, apart
+ * from those that follow another backup. A backup avoids the leg that its {@code diverse_from} names, and by default the primary. In a revision it also avoids the primary, unless
  * that leg is another backup which the feed still has.
  */
 public final class Diversity {
@@ -37,6 +37,9 @@ public final class Diversity {
     private final Map<String, Map<Route, List<Reservation>>> bookedByFeedId = new HashMap<>();
 
     private final Map<String, Reservation> lastVersionsById = new HashMap<>();
+
+    /** The results of {@link #followsOtherBackup}, by feed and leg. */
+    private final Map<List<String>, Boolean> followersByLegId = new HashMap<>();
 
     /** {@code releasedIds} are the request IDs of the reservations that the transaction releases without a replacement. */
     public Diversity(Feeds feeds, List<Reservation> members, List<String> releasedIds) {
@@ -93,10 +96,10 @@ public final class Diversity {
                 ? named.getRequestId()
                 : "";
         boolean avoidsPrimary = avoidsPrimary(member);
-        Predicate<Reservation> isAvoided =
-                other -> (protects(member, named, avoidsPrimary, other) || (avoidsBackups && isBackupOf(other, member)))
-                        && (!endingIds.contains(other.getRequestId())
-                                || other.getRequestId().equals(avoidedEndingId));
+        Predicate<Reservation> isAvoided = other -> (protects(member, named, avoidsPrimary, other)
+                        || (avoidsBackups && isBackupOf(other, member) && !mayShareRoute(member, other)))
+                && (!endingIds.contains(other.getRequestId())
+                        || other.getRequestId().equals(avoidedEndingId));
         return candidates.stream()
                 .filter(candidate -> candidate.getValue().stream().anyMatch(isAvoided))
                 .map(Map.Entry::getKey)
@@ -104,18 +107,28 @@ public final class Diversity {
                 .toList();
     }
 
-    /** Returns the present routes of the backups that a revision changes together with its primary {@code member}. */
+    /** Returns the routes that the primary {@code member} avoids if it can: of the backups that a revision changes with it, or that follow another backup. */
     List<Route> listBackupRoutes(Reservation member) {
-        if (!member.hasIntent() || !Reservations.isPrimary(member)) {
+        if (!Reservations.isPrimary(member)
+                || !(member.hasIntent() || member.getRequest().hasReplaces())) {
             return List.of();
         }
         Set<List<String>> paths = members.stream()
-                .filter(backup -> isBackupOf(backup, member))
+                .filter(backup -> member.hasIntent() && isBackupOf(backup, member))
                 .map(backup -> List.copyOf(backup.getPathList()))
                 .collect(Collectors.toSet());
-        return getBookedByRoute(member).keySet().stream()
-                .filter(route -> paths.contains(route.links()))
+        return getBookedByRoute(member).entrySet().stream()
+                .filter(booked -> paths.contains(booked.getKey().links())
+                        || booked.getValue().stream()
+                                .anyMatch(backup -> isBackupOf(backup, member) && mayShareRoute(member, backup)))
+                .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    private boolean mayShareRoute(Reservation member, Reservation backup) {
+        return Reservations.isPrimary(member)
+                && followersByLegId.computeIfAbsent(
+                        List.of(backup.getFeedId(), backup.getLegId()), _ -> followsOtherBackup(feeds, backup));
     }
 
     private Map<Route, List<Reservation>> getBookedByRoute(Reservation member) {

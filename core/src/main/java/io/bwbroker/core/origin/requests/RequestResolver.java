@@ -175,12 +175,12 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
 
     /** Plans and validates the normalized {@code revision}, which asks for {@code requested}. The members have no request IDs yet. */
     public FeedPlanner.Plan resolveRevision(
-            FeedState feed, FeedRevision revision, FeedIntent requested, boolean splitsGaps) {
+            FeedState feed, FeedRevision revision, FeedIntent requested, FeedPlanner.Variant variant) {
         long nowMs = environment.getDomainTimeMs();
         long nowS = nowMs / 1000;
         boolean endsNow = Revisions.cutsRunningExtraTime(feed.getIntent(), requested, nowS);
         FeedIntent intent = endsNow ? requested.toBuilder().setEndS(nowS).build() : requested;
-        FeedPlanner planner = createPlanner(feed, revision, nowS, splitsGaps);
+        FeedPlanner planner = createPlanner(feed, revision, nowS, variant);
         if (feed.feed().getReleased() && !revision.getRelease()) {
             throw createReleasedError("feed_id", feed);
         }
@@ -221,13 +221,16 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
         return new FeedPlanner.Plan(intent, members, plan.releases());
     }
 
-    /** Returns the members of the unsplit {@code plan} that {@code splitsGaps} would change. A fixed path leaves the primary one route. */
+    /** Returns the members of the unsplit {@code plan} that splitting its gaps would change. A fixed path leaves the primary one route. */
     public List<Reservation> listSplittableMembers(FeedState feed, FeedRevision revision, FeedPlanner.Plan plan) {
         if (plan.members().isEmpty() || plan.intent().getBackupsCount() == 0 || revision.hasPath()) {
             return List.of();
         }
-        FeedPlanner planner =
-                createPlanner(feed, revision, plan.members().getFirst().getArrivalMs() / 1000, true);
+        FeedPlanner planner = createPlanner(
+                feed,
+                revision,
+                plan.members().getFirst().getArrivalMs() / 1000,
+                FeedPlanner.Variant.DEFAULT.withSplitGaps());
         if (planner.listRouteChangesS(_ -> true).isEmpty()) {
             return List.of();
         }
@@ -240,7 +243,28 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
                 .toList();
     }
 
-    private FeedPlanner createPlanner(FeedState feed, FeedRevision revision, long nowS, boolean splitsGaps) {
+    /**
+     * Returns whether {@code plan} adds the feed's backup, and another route of the primary could leave one for it. With at most one
+     * transit domain it could not, since one of any two diverse routes avoids that domain.
+     */
+    public boolean mayMovePrimary(FeedState feed, FeedRevision revision, FeedPlanner.Plan plan) {
+        List<Reservation> primaries = feed.listLive(feeds.getNowS()).stream()
+                .filter(Reservations::isPrimary)
+                .toList();
+        String destinationDomain = state.getConfig()
+                .getTopology()
+                .findSiteDomain(plan.intent().getPrimary().getDestination());
+        return feed.getIntent().getBackupsCount() == 0
+                && !revision.hasPath()
+                && plan.members().stream()
+                        .anyMatch(member -> !Reservations.isPrimary(member)
+                                && getSiteDomain("backup_destination", member.getDestination())
+                                        .equals(destinationDomain))
+                && (Revisions.isCleared(revision, "path") || primaries.stream().noneMatch(Reservations::isOnFixedPath))
+                && primaries.stream().anyMatch(primary -> primary.getPathCount() > 2);
+    }
+
+    private FeedPlanner createPlanner(FeedState feed, FeedRevision revision, long nowS, FeedPlanner.Variant variant) {
         return new FeedPlanner(
                 feed,
                 nowS,
@@ -249,7 +273,7 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
                         .createExclusions(
                                 state.getDomainId(), revision.getPath().getLinksList()),
                 backup -> Diversity.followsOtherBackup(feeds, backup),
-                splitsGaps);
+                variant);
     }
 
     /** Returns whether {@code request} has a fixed path that ends in the domain of the site {@code destination}. */
@@ -308,10 +332,15 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
             Reservation old = feeds.findReservation(reservation.getCustomer(), request.getReplaces());
             withFailedLinks = old != null && mayKeepFailedLinks(old, reservation) ? exclusions : null;
             exclusions = exclusions.withLinks(old == null ? List.of() : listFailedLinks(old, reservation));
-            firstRoute = findFirstRoute(
-                    old == null || reservation.getPathCount() > 0 ? reservation.getPathList() : old.getPathList(),
-                    destinationDomain,
-                    exclusions);
+            boolean seeksPair = reservation.hasIntent() && request.getProtectable() && reservation.getPathCount() == 0;
+            firstRoute = seeksPair
+                    ? null
+                    : findFirstRoute(
+                            old == null || reservation.getPathCount() > 0
+                                    ? reservation.getPathList()
+                                    : old.getPathList(),
+                            destinationDomain,
+                            exclusions);
         }
         if (reservation.getRemainder()) {
             // It keeps a path that is booked, even one that the customer has let another leg share.

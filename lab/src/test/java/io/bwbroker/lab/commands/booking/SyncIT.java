@@ -1084,7 +1084,7 @@ class SyncIT extends SyncFixture {
         Instant start = Instant.now().truncatedTo(SECONDS);
         Instant end = start.plusSeconds(15);
         String row = "overtime,west-1,studio,6," + start + "," + end + ",yes,m1";
-runSync(0, "", row);
+        runSync(0, "", row);
         runCommand(0, "extend extra overtime --duration 30m");
         Thread.sleep(Duration.between(Instant.now(), end.plusSeconds(2)));
 

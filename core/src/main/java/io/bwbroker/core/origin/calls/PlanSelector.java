@@ -1,0 +1,148 @@
+package io.bwbroker.core.origin.calls;
+
+import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
+import com.google.common.collect.Iterables;
+import io.bwbroker.core.model.feed.FeedPlanner.Plan;
+import io.bwbroker.core.model.feed.FeedPlanner.Variant;
+import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.origin.negotiation.PlanQuoter;
+import io.bwbroker.core.origin.requests.RequestResolver;
+import io.bwbroker.core.origin.transactions.RerouteFailures;
+import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.proto.FeedIntent;
+import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Reservation;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/**
+ * Selects the {@link Variant} of each revision of one call, by quotes. The default is the cheapest, so another is taken only if that has no
+ * route: first the one that splits gaps, and then the one that moves the primary for a new backup.
+ */
+final class PlanSelector {
+    /** Leaves the call the time for a quote that runs until its own deadline. */
+    private static final long QUOTE_TIMEOUT_MS = 700;
+
+    /** What is known about one feed. Each step may need a quote. */
+    private enum Step {
+        SPLIT_GAPS,
+        PLACE_BACKUP,
+        MOVE_PRIMARY,
+        DONE
+    }
+
+    private record Progress(Step step, Variant variant) {}
+
+    private final Scheduler scheduler;
+    private final RequestResolver resolver;
+    private final PlanQuoter planQuoter;
+    private final Map<String, Progress> progressByFeedId = new HashMap<>();
+    private final Map<String, Plan> unquotedByFeedId = new LinkedHashMap<>();
+
+    PlanSelector(Scheduler scheduler, RequestResolver resolver, PlanQuoter planQuoter) {
+        this.scheduler = scheduler;
+        this.resolver = resolver;
+        this.planQuoter = planQuoter;
+    }
+
+    /** As {@link RequestResolver#resolveRevision}. The result is final only if {@link #awaitQuotes} then returns false. */
+    Plan resolveRevision(FeedState feed, FeedRevision revision, FeedIntent intent) {
+        String feedId = feed.feed().getFeedId();
+        Progress progress = progressByFeedId.getOrDefault(feedId, new Progress(Step.SPLIT_GAPS, Variant.DEFAULT));
+        Plan plan = resolver.resolveRevision(feed, revision, intent, progress.variant);
+        Step step = progress.step;
+        List<Reservation> unquoted = List.of();
+        if (step == Step.SPLIT_GAPS) {
+            unquoted = resolver.listSplittableMembers(feed, revision, plan);
+            step = unquoted.isEmpty() ? Step.PLACE_BACKUP : step;
+        }
+        if (step != Step.SPLIT_GAPS && !resolver.mayMovePrimary(feed, revision, plan)) {
+            step = Step.DONE;
+        }
+        if (step == Step.PLACE_BACKUP) {
+            unquoted = plan.members();
+        } else if (step == Step.MOVE_PRIMARY) {
+            // All parts of the primary then take the route of the first.
+            List<Reservation> members = resolver.resolveRevision(
+                            feed, revision, intent, progress.variant.withPrimaryPath(List.of()))
+                    .members();
+            unquoted = List.of(members.getFirst(), Iterables.find(members, member -> !Reservations.isPrimary(member)));
+        }
+        progressByFeedId.put(feedId, new Progress(step, progress.variant));
+        if (unquoted.isEmpty()) {
+            unquotedByFeedId.remove(feedId);
+        } else {
+            unquotedByFeedId.put(feedId, new Plan(intent, unquoted, plan.releases()));
+        }
+        return plan;
+    }
+
+    /** Returns true if a plan needs a quote, and runs {@code retry} after that. */
+    boolean awaitQuotes(PendingCall<?> call, Runnable retry) {
+        Map<String, Plan> plansByFeedId = new LinkedHashMap<>(unquotedByFeedId);
+        if (plansByFeedId.isEmpty()) {
+            return false;
+        }
+        Set<String> pendingIds = new HashSet<>(plansByFeedId.keySet());
+        BiConsumer<String, List<Reservation>> recordResult = (feedId, quoted) -> {
+            if (pendingIds.remove(feedId)) {
+                progressByFeedId.computeIfPresent(feedId, (_, progress) -> advanceProgress(progress, quoted));
+                unquotedByFeedId.remove(feedId);
+                if (pendingIds.isEmpty()) {
+                    // This also ends the quotes that have timed out.
+                    call.releasePermit();
+                    retry.run();
+                }
+            }
+        };
+        for (Map.Entry<String, Plan> entry : plansByFeedId.entrySet()) {
+            if (!planQuoter.quotePlan(
+                    entry.getValue(), call, retry, quoted -> recordResult.accept(entry.getKey(), quoted))) {
+                return true;
+            }
+        }
+        scheduler.schedule(
+                QUOTE_TIMEOUT_MS,
+                () -> call.runHandler(
+                        () -> plansByFeedId.keySet().forEach(feedId -> recordResult.accept(feedId, List.of()))));
+        return true;
+    }
+
+    /** {@code quoted} ends with the first refusal, and is empty after a timeout. */
+    private static Progress advanceProgress(Progress progress, List<Reservation> quoted) {
+        Variant variant = progress.variant;
+        Refusal refusal = !quoted.isEmpty() && quoted.getLast().hasRefusal()
+                ? quoted.getLast().getRefusal()
+                : null;
+        // Another variant must not evade the price limit of a reservation.
+        boolean lacksRoute = refusal != null && refusal.getReason() != Refusal.Reason.PRICE;
+        return switch (progress.step) {
+            case SPLIT_GAPS ->
+                new Progress(Step.PLACE_BACKUP, lacksRoute || quoted.isEmpty() ? variant.withSplitGaps() : variant);
+            case PLACE_BACKUP -> {
+                boolean lacksBackup = refusal != null
+                        && lacksRoute
+                        && !RerouteFailures.isTransient(refusal)
+                        && !Reservations.isPrimary(quoted.getLast());
+                yield new Progress(lacksBackup ? Step.MOVE_PRIMARY : Step.DONE, variant);
+            }
+            // The present primary has no backup, so nothing is lost by trying a move that could not be quoted in time.
+            case MOVE_PRIMARY, DONE ->
+                new Progress(
+                        Step.DONE,
+                        lacksRoute
+                                ? variant
+                                : variant.withPrimaryPath(
+                                        quoted.isEmpty() || quoted.getFirst().hasRefusal()
+                                                ? List.of()
+                                                : quoted.getFirst().getPathList()));
+        };
+    }
+}
