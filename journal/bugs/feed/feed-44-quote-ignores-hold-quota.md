@@ -1,10 +1,9 @@
-# feed-44: the quote of a revision ignores the hold quota (open)
+# feed-44: the quote of a revision ignored the hold quota
 
 **Found by** a model tester of the core. The quote was available, and the revision got a final 409 `hold_quota`.
 
-**Cause.** A revision holds all its members at once. `PlanQuote` quotes them singly, and `HoldQuota.findGroupRefusal` counts only siblings that are held. The planned loads
-in a quote's context omit the members of another time.
+**Cause.** A revision holds all its members at once. `PlanQuoter` quotes them singly, and `HoldQuota.findGroupRefusal` counted only siblings that are held.
 
-**Options.** Not built: the context needs, for each domain of the path, the number and bandwidth of the earlier members that enter it from the same neighbour.
+**Fix.** `Siblings.planned_holds` has, for each border of the path, the number and bandwidth of the earlier members that cross it. A carrier of the previous release ignores the field.
 
-**Test.** `known-bugs/core/quote_ignores_hold_quota_of_revision.py` is expected to fail.
+**Test.** `RevisionLoadTest.quoteAndRevisionAgreeOnTheHoldQuota`.

@@ -1510,6 +1510,10 @@ components:
         diverse_from: {type: string}
         replaces: {type: string}
         replaced_by: {type: string}
+        frees:
+          type: array
+          items: {type: string}
+          description: "In the first member of a group or revision: the request IDs that it releases, and whose capacity counts as free for its members."
         left_behind:
           type: array
           items: {type: string}

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param creditMicrosByDomain null until a release has begun, as is their sum {@code creditMicros}
  * @param presumedDomains those whose credit was set without their answer, as beyond a written-off carrier; the amounts are final
  * @param earlierRefusals the refusals that the origin routed around
+ * @param frees in the first member of a group or revision: the request IDs that it releases, and whose capacity counts as free for its members
  * @param createdAt the billing time of the charges; {@link #findCreditTime} gives that of a credit
  * @param extensions the request IDs of its confirmed, unreleased extensions, in order
  * @param backups the request IDs of the confirmed, unreleased reservations that are diverse from it
@@ -54,6 +55,7 @@ public record Reservation(
         List<String> backups,
         @Nullable String replaces,
         @Nullable String replacedBy,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> frees,
         List<String> leftBehind,
         @Nullable String groupId,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> labels,

@@ -7,6 +7,7 @@ import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.HoldTable;
 import io.bwbroker.core.state.NeighbourBudget;
 import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.PlannedHolds;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Signal;
 import java.util.List;
@@ -29,7 +30,7 @@ record HoldQuota(DomainState state, ParticipationTable participations, LocalAtte
     /** Returns the refusal if the siblings of a group's member alone exhaust the quota, or null. */
     @Nullable
     Refusal findGroupRefusal() {
-        return isWithinQuota() || fitsBeside(listSiblingsAnd(_ -> false))
+        return fitsBesidePlannedHolds() && (isWithinQuota() || fitsBeside(listSiblingsAnd(_ -> false)))
                 ? null
                 : AdmissionControl.refuseByRule(
                                 local, "hold_quota", "of " + local.getUpstreamDomain() + " is smaller than this group")
@@ -42,6 +43,15 @@ record HoldQuota(DomainState state, ParticipationTable participations, LocalAtte
                 .setTransient(participations.streamStalled().noneMatch(this::usesQuota))
                 .setMayWait(local.context().hasSiblings() && fitsBesideOlderHolds())
                 .build();
+    }
+
+    private boolean fitsBesidePlannedHolds() {
+        List<PlannedHolds> planned = local.context().getSiblings().getPlannedHoldsList();
+        return local.isOrigin()
+                || local.index() >= planned.size()
+                || fitsBeside(
+                        planned.get(local.index()).getHoldCount(),
+                        planned.get(local.index()).getMbps());
     }
 
     private boolean fitsBesideOlderHolds() {

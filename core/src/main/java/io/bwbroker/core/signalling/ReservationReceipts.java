@@ -45,6 +45,7 @@ public final class ReservationReceipts {
                 .clearBackups()
                 .clearLeftBehind()
                 .clearLockedFeedIds()
+                .clearFreedRequestIds()
                 .clearArrivalMs()
                 .clearAttempt()
                 .build();

@@ -62,6 +62,10 @@ public final class SignalValidator {
                         .allMatch(load -> signal.getType() != Signal.Type.HOLD && isValidLoad(load))) {
             return "planned_loads is out of range";
         }
+        if (signal.getType() != Signal.Type.QUOTE
+                && signal.getContext().getSiblings().getPlannedHoldsCount() > 0) {
+            return "planned_holds is valid only in a QUOTE";
+        }
         int downstreamCount = local.getDownstreamCount();
         return switch (signal.getType()) {
             case CLEAR ->

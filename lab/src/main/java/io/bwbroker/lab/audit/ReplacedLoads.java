@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Learns from the origins which allocations a hold replaces, by itself or with its group. A link counts the larger of the two sums. */
+/** Learns from the origins which allocations a hold replaces, or its group or revision replaces or releases. A link counts the larger of the two sums. */
 final class ReplacedLoads {
     private record Change(Set<String> replacedIds, List<Load> holds) {}
 
@@ -91,7 +91,11 @@ final class ReplacedLoads {
         origin.forEachReservation(document -> {
             String id = document.reservationId();
             String prefix = id.substring(0, id.length() - document.requestId().length());
-            String changeId = document.groupId() == null ? id : "group " + prefix + document.groupId();
+            // The members of a revision have no group_id, but the same feed and arrival time.
+            String changeId = document.groupId() == null
+                    ? "feed " + prefix + document.feedId() + " " + document.createdAt()
+                    : "group " + prefix + document.groupId();
+            document.frees().forEach(freedId -> replacedIdsByChange.put(changeId, prefix + freedId));
             if (document.replaces() != null) {
                 replacedIdsByChange.put(changeId, prefix + document.replaces());
             }

@@ -92,6 +92,9 @@ public final class ReservationDocuments {
         Json.writeUnlessEmpty(json, "diverse_from", request.getDiverseFrom());
         Json.writeUnlessEmpty(json, "replaces", request.getReplaces());
         Json.writeUnlessEmpty(json, "replaced_by", reservation.getReplacedBy());
+        if (reservation.getFreedRequestIdsCount() > 0) {
+            Json.writeStrings(json, "frees", reservation.getFreedRequestIdsList());
+        }
         if (!Revisions.isRevisionId(reservation.getGroupId())) {
             Json.writeUnlessEmpty(json, "group_id", reservation.getGroupId());
         }

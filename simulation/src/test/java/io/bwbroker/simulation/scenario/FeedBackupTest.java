@@ -12,7 +12,7 @@ import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.simulation.federation.FederationSpec;
-import java.nio.file.Path;
+import io.bwbroker.proto.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -14,6 +14,7 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.origin.attempts.Sequences;
 import io.bwbroker.core.origin.feeds.Feeds;
 import io.bwbroker.core.origin.feeds.RequestSyntax;
+import io.bwbroker.core.origin.negotiation.ReplacedLoads;
 import io.bwbroker.core.origin.requests.CostLimit;
 import io.bwbroker.core.origin.requests.Diversity;
 import io.bwbroker.core.origin.requests.GroupSize;
@@ -81,6 +82,12 @@ final class GroupPlan {
                     0,
                     members.getFirst().toBuilder()
                             .addAllLockedFeedIds(Lists.transform(group.getChangesList(), FeedChange::getFeedId))
+                            .addAllFreedRequestIds(Lists.transform(
+                                    ReplacedLoads.listFreed(
+                                            members,
+                                            feeds.listReservations(
+                                                    group.getCustomer(), group.getReleasedRequestIdsList())),
+                                    Reservation::getRequestId))
                             .build());
         }
         checkSize();

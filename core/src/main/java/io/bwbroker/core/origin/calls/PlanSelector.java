@@ -1,11 +1,11 @@
 package io.bwbroker.core.origin.calls;
 
-import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import com.google.common.collect.Iterables;
 import io.bwbroker.core.model.feed.FeedPlanner.Plan;
 import io.bwbroker.core.model.feed.FeedPlanner.Variant;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.origin.negotiation.PlanQuoter;
 import io.bwbroker.core.origin.requests.RequestResolver;
 import io.bwbroker.core.origin.transactions.RerouteFailures;

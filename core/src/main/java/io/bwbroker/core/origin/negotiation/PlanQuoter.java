@@ -51,13 +51,20 @@ public final class PlanQuoter {
         if (permit != null) {
             Diversity diversity =
                     new Diversity(feeds, plan.members(), Lists.transform(plan.releases(), Reservation::getRequestId));
-            quoteNextMember(diversity, new ArrayList<>(), permit, call, onQuoted);
+            quoteNextMember(
+                    diversity,
+                    ReplacedLoads.listFreed(plan.members(), plan.releases()),
+                    new ArrayList<>(),
+                    permit,
+                    call,
+                    onQuoted);
         }
         return permit != null;
     }
 
     private void quoteNextMember(
             Diversity diversity,
+            List<Reservation> freed,
             List<Reservation> results,
             RequestQueue.Permit permit,
             PendingCall<?> call,
@@ -76,15 +83,15 @@ public final class PlanQuoter {
                 member.toBuilder().setRequestId(Quote.REQUEST_ID).build(),
                 resolver.createRouteSearch(member, diversity, primaryRoutes, hasBackup),
                 permit);
-        if (members.size() > 1) {
-            quote.setSiblingLoads(new QuotedLoads(state, feeds, resolver, members, results));
+        if (members.size() > 1 || !freed.isEmpty()) {
+            quote.setSiblingLoads(new QuotedLoads(state, feeds, resolver, members, freed, results));
         }
         quote.addListener(call, quoted -> {
             results.add(quoted);
             if (quoted.hasRefusal() || results.size() == members.size()) {
                 call.runHandler(() -> onQuoted.accept(results));
             } else {
-                call.runHandler(() -> quoteNextMember(diversity, results, permit, call, onQuoted));
+                call.runHandler(() -> quoteNextMember(diversity, freed, results, permit, call, onQuoted));
             }
         });
         negotiations.startNegotiation(quote);

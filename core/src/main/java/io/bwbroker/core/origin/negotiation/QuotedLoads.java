@@ -3,17 +3,21 @@ package io.bwbroker.core.origin.negotiation;
 import com.google.protobuf.CodedOutputStream;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.origin.feeds.Feeds;
 import io.bwbroker.core.origin.requests.RequestResolver;
 import io.bwbroker.core.signalling.SignalValidator;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.AttemptContext;
+import io.bwbroker.proto.PlannedHolds;
 import io.bwbroker.proto.PlannedLoad;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Siblings;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -25,18 +29,20 @@ public final class QuotedLoads {
     private final List<Reservation> replaced;
     private final List<Reservation> quoted;
 
-    /** {@code quoted} are the results for the earlier ones of {@code members}. */
+    /** {@code quoted} are the results for the earlier ones of {@code members}. {@code freed} is a result of {@link ReplacedLoads#listFreed}. */
     QuotedLoads(
             DomainState state,
             Feeds feeds,
             RequestResolver resolver,
             List<Reservation> members,
+            List<Reservation> freed,
             List<Reservation> quoted) {
         List<Reservation> siblings = new ArrayList<>(members);
         siblings.remove(quoted.size());
-        this.replacedLoads = new ReplacedLoads(state, resolver, siblings);
-        this.replaced = members.stream()
-                .flatMap(member -> Stream.ofNullable(feeds.findReplaced(member)))
+        this.replacedLoads = new ReplacedLoads(state, resolver, siblings, freed);
+        this.replaced = Stream.concat(
+                        members.stream().flatMap(member -> Stream.ofNullable(feeds.findReplaced(member))),
+                        freed.stream())
                 .toList();
         this.quoted = List.copyOf(quoted);
     }
@@ -44,7 +50,8 @@ public final class QuotedLoads {
     /** Returns {@code attempt} with these loads, as far as its context can take them. */
     LocalAttempt addToAttempt(LocalAttempt attempt) {
         LocalAttempt local = replacedLoads.addReplacedAttempts(attempt.withContext(attempt.context().toBuilder()
-                .setSiblings(Siblings.getDefaultInstance())
+                .setSiblings(Siblings.newBuilder()
+                        .addAllPlannedHolds(listPlannedHolds(attempt.attempt().getDomainsList())))
                 .build()));
         Allocation own = ReplacedLoads.createLoad(local.attempt());
         return addPlannedLoads(
@@ -66,6 +73,25 @@ public final class QuotedLoads {
             }
         }
         return local.withContext(context.build());
+    }
+
+    /** A transaction holds all of its members at once, so they count together against the hold quota of each border of {@code domains}. */
+    private List<PlannedHolds> listPlannedHolds(List<String> domains) {
+        List<PlannedHolds> planned = new ArrayList<>(List.of(PlannedHolds.getDefaultInstance()));
+        for (int index = 1; index < domains.size(); index++) {
+            List<String> border = domains.subList(index - 1, index + 1);
+            LongSummaryStatistics mbps = quoted.stream()
+                    .filter(sibling -> Collections.indexOfSubList(
+                                    Reservations.getRoute(sibling).domains(), border)
+                            >= 0)
+                    .mapToLong(Reservation::getMbps)
+                    .summaryStatistics();
+            planned.add(PlannedHolds.newBuilder()
+                    .setHoldCount((int) mbps.getCount())
+                    .setMbps(mbps.getSum())
+                    .build());
+        }
+        return planned;
     }
 
     /** A domain frees only as much replaced load as {@code own} needs, so the rest is deducted from the load of the siblings. */

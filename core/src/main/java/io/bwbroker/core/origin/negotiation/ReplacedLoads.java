@@ -1,9 +1,14 @@
 package io.bwbroker.core.origin.negotiation;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.calendar.SharedLoads;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.origin.requests.RequestResolver;
 import io.bwbroker.core.signalling.ReplacementProofs;
 import io.bwbroker.core.signalling.SignalValidator;
@@ -21,9 +26,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The reservations that a group replaces, whose load counts as free for all of its members. A context has no space for all of them,
+ * The reservations that a group replaces or releases, whose load counts as free for all of its members. A context has no space for all of them,
  * so the origin repeats the domains' calculation of what each hold shares, and names those that have load left to share.
  */
 public final class ReplacedLoads {
@@ -31,6 +37,9 @@ public final class ReplacedLoads {
     private static final int MAX_SPARE_COUNT = 16;
     /** The length prefix of {@code AttemptContext.siblings} grows with the replaced reservations. */
     static final int LENGTH_PREFIX_BYTES = 2;
+
+    /** No request ID has a slash. */
+    private static final String NO_SUCCESSOR_ID = "/";
 
     /** {@code load} has all links of the path. {@code sharedLoads} is what the held members share of it. */
     private record Replaced(
@@ -42,26 +51,43 @@ public final class ReplacedLoads {
 
     private final Map<ByteString, Replaced> replacedByAttempt = new LinkedHashMap<>();
 
-    public ReplacedLoads(DomainState state, RequestResolver resolver, List<Reservation> members) {
+    /** {@code freed} is a result of {@link #listFreed}. */
+    public ReplacedLoads(
+            DomainState state, RequestResolver resolver, List<Reservation> members, List<Reservation> freed) {
         for (Reservation member : members) {
-            AttemptRecord attemptRecord =
-                    member.getRequest().hasReplaces() ? resolver.findReplacedAttemptRecord(member) : null;
-            if (attemptRecord != null) {
-                LocalAttempt old =
-                        LocalAttempt.parseStored(attemptRecord.getHold().getAttempt(), state.getDomainId());
-                replacedByAttempt.put(
-                        old.key(),
-                        new Replaced(
-                                member.getRequestId(),
-                                member.getRemainder(),
-                                attemptRecord,
-                                createLoad(old.attempt()),
-                                new ArrayList<>()));
+            if (member.getRequest().hasReplaces()) {
+                addReplaced(
+                        state,
+                        resolver.findReplacedAttemptRecord(member),
+                        member.getRequestId(),
+                        member.getRemainder());
             }
+        }
+        freed.forEach(
+                released -> addReplaced(state, resolver.findBookedAttemptRecord(released), NO_SUCCESSOR_ID, false));
+    }
+
+    /** Returns those of {@code releases} whose load one of {@code members} could share. */
+    public static List<Reservation> listFreed(List<Reservation> members, List<Reservation> releases) {
+        RangeSet<Long> time = TreeRangeSet.create(Lists.transform(members, Reservations::getInterval));
+        return releases.stream()
+                .filter(released -> time.intersects(Reservations.getInterval(released)))
+                .limit(Limits.MAX_GROUP_SIZE)
+                .toList();
+    }
+
+    private void addReplaced(
+            DomainState state, @Nullable AttemptRecord attemptRecord, String successorId, boolean hasRemainder) {
+        if (attemptRecord != null) {
+            LocalAttempt old = LocalAttempt.parseStored(attemptRecord.getHold().getAttempt(), state.getDomainId());
+            replacedByAttempt.put(
+                    old.key(),
+                    new Replaced(
+                            successorId, hasRemainder, attemptRecord, createLoad(old.attempt()), new ArrayList<>()));
         }
     }
 
-    /** Returns whether another member replaces a reservation that occupies {@code linkId} during the interval of {@code member}. */
+    /** Returns whether another member replaces, or the group releases, a reservation that occupies {@code linkId} during the interval of {@code member}. */
     public boolean hasLoadOnLink(Reservation member, String linkId) {
         return streamReplaced(member.getRequestId(), member.getStartS(), member.getEndS())
                 .anyMatch(replaced -> replaced.load.getLinksList().contains(linkId));

@@ -469,9 +469,13 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
     /** Returns the origin's attempt record of the reservation that {@code reservation} replaces, or null if that is no longer booked. */
     @Nullable
     public AttemptRecord findReplacedAttemptRecord(Reservation reservation) {
-        Reservation old = getConfirmed(
-                "replaces", reservation.getCustomer(), reservation.getRequest().getReplaces());
-        return old.getPhase() == Reservation.Phase.CONFIRMED ? log.findAttemptRecord(old.getAttempt()) : null;
+        return findBookedAttemptRecord(getConfirmed(
+                "replaces", reservation.getCustomer(), reservation.getRequest().getReplaces()));
+    }
+
+    /** Returns the origin's attempt record of {@code reservation}, or null unless that is booked. */
+    public @Nullable AttemptRecord findBookedAttemptRecord(Reservation reservation) {
+        return Reservations.isBooked(reservation) ? log.findAttemptRecord(reservation.getAttempt()) : null;
     }
 
     private void resolveExtension(Reservation.Builder reservation, ReservationRequest request) {

@@ -274,7 +274,12 @@ final class GroupSetup {
                 slots.stream().map(slot -> slot.member.reservation).toList();
         this.firstHops =
                 new GroupFirstHops(transactions.state, transactions.environment, transactions.sequences, reservations);
-        this.replacedLoads = new ReplacedLoads(transactions.state, transactions.resolver, reservations);
+        this.replacedLoads = new ReplacedLoads(
+                transactions.state,
+                transactions.resolver,
+                reservations,
+                transactions.feeds.listReservations(
+                        group.getCustomer(), reservations.getFirst().getFreedRequestIdsList()));
         this.diversity = new Diversity(transactions.feeds, reservations, group.getReleasedRequestIdsList());
         this.costSearch = new CostSearch(
                 transactions.log,
