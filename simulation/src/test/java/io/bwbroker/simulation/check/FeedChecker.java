@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.LegSegments;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.proto.Event;
@@ -157,7 +158,7 @@ final class FeedChecker {
                 obsoleteRequestIds.add(replacement.getRequestId());
                 return;
             }
-            List<FeedSegment> segments = intent.getSegmentsOrThrow(named.getLegId()).getEntriesList().stream()
+            List<FeedSegment> segments = LegSegments.listSegments(intent, named.getLegId()).stream()
                     .filter(segment -> segment.getRequestId().equals(segmentId))
                     .toList();
             // A replacement of another part may have overwritten the segment, and the ID then stands for its

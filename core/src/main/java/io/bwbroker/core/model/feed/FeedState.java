@@ -103,6 +103,7 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
                 .filter(Objects::nonNull)
                 .toList();
         Feed.Builder expanded = feed.toBuilder();
+        LegSegments.expandSegments(expanded.getIntentBuilder());
         members.stream()
                 .filter(member -> member.getRequestId().equals(feed.getLabelledRequestId()))
                 .forEach(member -> expanded.clearLabelledRequestId()
@@ -110,8 +111,9 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
         return new FeedState(expanded.build(), members);
     }
 
-    /** Replaces the labels in {@code row}, which can be most of its size, by the ID of a reservation that has the same. */
-    public void compactLabels(Feed.Builder row) {
+    /** Replaces the labels in {@code row}, which can be most of its size, by the ID of a reservation that has the same, and omits implied segments. */
+    public void compactRow(Feed.Builder row) {
+        LegSegments.compactSegments(row.getIntentBuilder());
         reservations.stream()
                 .filter(member -> row.getLabelsCount() > 0
                         && Requests.getEffective(member).getLabelsMap().equals(row.getLabelsMap()))

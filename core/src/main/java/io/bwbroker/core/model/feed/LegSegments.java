@@ -6,6 +6,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeMap;
 import com.google.common.collect.TreeRangeSet;
 import com.google.common.hash.Hashing;
+import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedIntentOrBuilder;
 import io.bwbroker.proto.FeedLeg;
 import io.bwbroker.proto.FeedSegment;
@@ -13,6 +14,7 @@ import io.bwbroker.proto.FeedSegmentList;
 import io.bwbroker.proto.Reservation;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -58,6 +60,44 @@ public final class LegSegments {
                                 ? segment.getRequestIdHash() == computeHash(requestId)
                                 : segment.getRequestId().equals(requestId))
                         .toList();
+    }
+
+    /** Omits the main time of each leg that has exactly the interval, as nearly all have. */
+    static void compactSegments(FeedIntent.Builder intent) {
+        for (String legId : hasSegments(intent) ? listLegIds(intent) : Set.<String>of()) {
+            List<FeedSegment> segments = listSegments(intent, legId);
+            List<FeedSegment> extraTime =
+                    segments.stream().filter(LegSegments::isExtraTime).toList();
+            if (!fillInterval(intent, extraTime).getEntriesList().equals(segments)) {
+                intent.putSegments(legId, intent.getSegmentsOrDefault(legId, FeedSegmentList.getDefaultInstance()));
+            } else if (extraTime.isEmpty() && !legId.isEmpty()) {
+                intent.removeSegments(legId);
+            } else {
+                intent.putSegments(
+                        legId,
+                        FeedSegmentList.newBuilder()
+                                .addAllEntries(extraTime)
+                                .setFillsInterval(true)
+                                .build());
+            }
+        }
+    }
+
+    /** Undoes {@link #compactSegments}. */
+    static void expandSegments(FeedIntent.Builder intent) {
+        for (String legId : hasSegments(intent) ? listLegIds(intent) : Set.<String>of()) {
+            if (!intent.containsSegments(legId)
+                    || intent.getSegmentsOrThrow(legId).getFillsInterval()) {
+                intent.putSegments(legId, fillInterval(intent, listSegments(intent, legId)));
+            }
+        }
+    }
+
+    private static FeedSegmentList fillInterval(FeedIntentOrBuilder intent, List<FeedSegment> extraTime) {
+        LegSegments leg = new LegSegments();
+        leg.putSegment(createSegment(intent.getStartS(), intent.getEndS()));
+        extraTime.forEach(leg::putSegment);
+        return leg.toList();
     }
 
     /** Returns the {@code FeedSegment.request_id_hash} of {@code requestId}. */

@@ -59,6 +59,7 @@ final class PlanSelector {
         Plan plan = resolver.resolveRevision(feed, revision, intent, progress.variant);
         Step step = progress.step;
         List<Reservation> unquoted = List.of();
+        List<Reservation> ending = plan.releases();
         if (step == Step.SPLIT_GAPS) {
             unquoted = resolver.listSplittableMembers(feed, revision, plan);
             step = unquoted.isEmpty() ? Step.PLACE_BACKUP : step;
@@ -74,12 +75,16 @@ final class PlanSelector {
                             feed, revision, intent, progress.variant.withPrimaryPath(List.of()))
                     .members();
             unquoted = List.of(members.getFirst(), Iterables.find(members, member -> !Reservations.isPrimary(member)));
+            ending = feed.listBooked().stream()
+                    .filter(booked -> !booked.getRequestId()
+                            .equals(members.getFirst().getRequest().getReplaces()))
+                    .toList();
         }
         progressByFeedId.put(feedId, new Progress(step, progress.variant));
         if (unquoted.isEmpty()) {
             unquotedByFeedId.remove(feedId);
         } else {
-            unquotedByFeedId.put(feedId, new Plan(intent, unquoted, plan.releases()));
+            unquotedByFeedId.put(feedId, new Plan(intent, unquoted, ending));
         }
         return plan;
     }

@@ -535,7 +535,7 @@ public final class Feeds implements FeedStore {
     public LogRecord.Builder createRecord(FeedState feed, Event cause) {
         LogRecord.Builder record = LogRecord.newBuilder()
                 .setFeed(HealthReport.createRecord(feed, cause, getNowS(), clockGuard.getPastEndS()));
-        feed.compactLabels(record.getFeedBuilder().getFeedBuilder());
+        feed.compactRow(record.getFeedBuilder().getFeedBuilder());
         feed.listBooked().stream()
                 .filter(booked -> !booked.equals(log.findReservation(Reservations.createKey(booked))))
                 .forEach(record::addRelatedReservations);

@@ -371,7 +371,7 @@ public final class Rerouter {
                 FeedState current = feeds.getFeed(old);
                 Feed.Builder refused = current.feed().toBuilder()
                         .putRefusedReroutes(old.getRequestId(), !RerouteFailures.isTransient(result.getRefusal()));
-                current.compactLabels(refused);
+                current.compactRow(refused);
                 log.append(
                         LogRecord.newBuilder().setFeed(FeedRecord.newBuilder().setFeed(refused)));
             }
