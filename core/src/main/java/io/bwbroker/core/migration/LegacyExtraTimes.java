@@ -30,7 +30,7 @@ public record LegacyExtraTimes(FeedStore feeds, LeaderLog log) {
      * @throws InvalidInputException for {@code field}, if a change of that time could affect other time
      */
     public void resolveInterval(String field, Reservation named) {
-        if (named.hasSegment() || !Reservations.wasConfirmed(named) || !Reservations.isExtraTime(named)) {
+        if (named.hasIsExtraTime() || !Reservations.wasConfirmed(named) || !Reservations.isExtraTime(named)) {
             return;
         }
         FeedState feed = feeds.getFeed(named);
@@ -123,7 +123,7 @@ public record LegacyExtraTimes(FeedStore feeds, LeaderLog log) {
     }
 
     private static boolean recordsExtraTime(Reservation reservation) {
-        return reservation.hasExtraTimes() || reservation.hasSegment();
+        return reservation.hasExtraTimes() || reservation.hasIsExtraTime();
     }
 
     /** Sums the revisions from the arrival of {@code named} to the first one that has recorded a {@code shift_s}. */
@@ -138,7 +138,7 @@ public record LegacyExtraTimes(FeedStore feeds, LeaderLog log) {
             if (change.getIntent().getShiftS() != 0
                     || group.getRequestIdsList().stream()
                             .map(id -> feeds.findReservation(named.getCustomer(), id))
-                            .anyMatch(member -> member != null && member.hasSegment())) {
+                            .anyMatch(member -> member != null && member.hasIsExtraTime())) {
                 break;
             }
             shiftS += createMove(group, change, named).estimateShiftS(change.getRevision());

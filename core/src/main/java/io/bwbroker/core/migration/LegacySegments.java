@@ -146,7 +146,7 @@ public final class LegacySegments {
         }
         // A revision of format version 3 has recorded nothing, and has left the extra time at the end of its
         // replacement.
-        Reservation first = holder.hasSegment() || holder.getOriginalRequestId().isEmpty()
+        Reservation first = holder.hasIsExtraTime() || holder.getOriginalRequestId().isEmpty()
                 ? null
                 : reader.findRow(
                         StoreKeys.createReservationKey(holder.getCustomer(), originalId), Reservation.parser());

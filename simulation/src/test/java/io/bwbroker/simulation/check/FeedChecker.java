@@ -115,7 +115,7 @@ final class FeedChecker {
                             && !reservation.hasIntent()
                             && !reservation.getRequest().getReroute()
                             && getReservation(reservation.getRequest().getReplaces())
-                                    .hasSegment())) {
+                                    .hasIsExtraTime())) {
                 checkIndirectReplacement(reservation);
             }
         }
@@ -151,7 +151,7 @@ final class FeedChecker {
                     ? named.getStartS()
                     : feedStartS;
         }
-        String segmentId = named.getSegment().getRequestId();
+        String segmentId = Reservations.getSegmentId(named);
         if (!segmentId.isEmpty()) {
             if (!Reservations.isUnreleased(old)) {
                 // No extra time is left to count from, so the request must be refused.

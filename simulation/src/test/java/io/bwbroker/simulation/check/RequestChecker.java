@@ -34,7 +34,7 @@ final class RequestChecker {
 
                             // FeedChecker has the feed's start, on which the time of a rerouted or revised one depends.
                             && (!result.getRequestedReplaces().isEmpty()
-                                    || old.hasSegment()
+                                    || old.hasIsExtraTime()
                                     || result.getEndS() == computeEndS(request, old.getStartS(), old.getEndS())),
                     "the request\n%s\ngot\n%s",
                     request,

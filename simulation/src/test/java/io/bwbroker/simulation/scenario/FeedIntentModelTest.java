@@ -189,7 +189,7 @@ class FeedIntentModelTest {
             terminateReservation(parts.remove(random.nextInt(parts.size())));
             assertIntent();
             Reservation other = parts.get(random.nextInt(parts.size()));
-            String extraId = other.getSegment().getRequestId();
+            String extraId = Reservations.getSegmentId(other);
             if (extraId.isEmpty() || Reservations.getInterval(other).equals(extraTimesById.get(extraId))) {
                 if (!extraId.isEmpty()) {
                     extraTimesById.put(requestId, extraTimesById.remove(extraId));

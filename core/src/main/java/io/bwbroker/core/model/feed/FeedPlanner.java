@@ -355,8 +355,7 @@ public final class FeedPlanner {
     private Reservation createMember(Part part, FeedIntent intent, String legId, FeedRevision revision) {
         Reservation.Builder member = createReservation(part, legId, FeedState.getLeg(intent, legId), intent);
         if (part.old == null && part.startS >= intent.getEndS() - revision.getExtendS()) {
-            // GroupPlan gives it the member's request ID.
-            Reservations.markExtraTime(member, state.feed().getFeedId(), intent);
+            Reservations.markExtraTime(member, intent);
         } else if (part.old != null
                 && intent.getStartS() != state.getIntent().getStartS()
                 && part.startS == getPlanStartS(intent)) {
@@ -386,7 +385,7 @@ public final class FeedPlanner {
                 .setMbps(leg.getMbps())
                 .setStartS(part.startS)
                 .setEndS(part.endS)
-                .setSegment(FeedSegment.getDefaultInstance());
+                .setIsExtraTime(false);
         ReservationRequest.Builder request = ReservationRequest.newBuilder()
                 .setSource(leg.getSource())
                 .setDestination(leg.getDestination())
@@ -405,8 +404,7 @@ public final class FeedPlanner {
                             && Math.max(nowS, segment.getStartS()) == part.startS
                             && segment.getEndS() == part.endS)
                     .forEach(segment ->
-                            reservation.setSegment(LegSegments.shiftSegment(segment, -intent.getShiftS()).toBuilder()
-                                    .clearValues()));
+                            reservation.setIsExtraTime(true).setSegment(LegSegments.createSegment(segment.getStartS() - intent.getShiftS(), segment.getEndS() - intent.getShiftS())));
         }
         reservation.setRequest(request);
         Reservation template = findTemplate(part, legId);

@@ -39,10 +39,16 @@ public final class Reservations {
 
     /** Returns the extra time that the request ID of {@code reservation} stands for, less {@code shift_s}, or null if it stands for a whole reservation. */
     public static @Nullable FeedSegment findExtraTime(Reservation reservation) {
-        if (reservation.hasSegment()) {
-            return reservation.getSegment().getRequestId().isEmpty() ? null : reservation.getSegment();
+        if (reservation.hasIsExtraTime() && !reservation.getIsExtraTime()) {
+            return null;
         }
-        FeedSegment.Builder segment = FeedSegment.newBuilder().setRequestId(getOriginalId(reservation));
+        FeedSegment.Builder segment = FeedSegment.newBuilder()
+                .setRequestId(getOriginalId(reservation))
+                .setStartS(reservation.getStartS())
+                .setEndS(reservation.getEndS());
+        if (reservation.getIsExtraTime()) {
+            return segment.mergeFrom(reservation.getSegment()).build();
+        }
         if (reservation.hasExtraTimes()) {
             return reservation.getExtraTimes().getEntriesList().stream()
                     .filter(entry -> !entry.hasChainHash()
@@ -59,11 +65,7 @@ public final class Reservations {
                         && !reservation.getRequest().hasReplaces()
                         && reservation.getStartS()
                                 > Math.max(reservation.getIntent().getStartS(), reservation.getArrivalMs() / 1000));
-        return isExtension
-                ? segment.setStartS(reservation.getStartS())
-                        .setEndS(reservation.getEndS())
-                        .build()
-                : null;
+        return isExtension ? segment.build() : null;
     }
 
     public static boolean isExtraTime(Reservation reservation) {
@@ -76,13 +78,12 @@ public final class Reservations {
         return extraTime == null ? "" : extraTime.getRequestId();
     }
 
-    /** Lets the ID of {@code reservation} stand for its time as the extra time {@code segmentId}, unless the feed starts with that. */
-    public static void markExtraTime(Reservation.Builder reservation, String segmentId, FeedIntent intent) {
-        FeedSegment.Builder segment = reservation.getSegmentBuilder();
-        if (reservation.getStartS() > intent.getStartS()) {
-            segment.setRequestId(segmentId)
-                    .setStartS(reservation.getStartS() - intent.getShiftS())
-                    .setEndS(reservation.getEndS() - intent.getShiftS());
+    /** Lets the ID of {@code reservation} stand for its time as extra time, unless the feed starts with that. */
+    public static void markExtraTime(Reservation.Builder reservation, FeedIntent intent) {
+        reservation.setIsExtraTime(reservation.getStartS() > intent.getStartS());
+        // The start of a replacement can still change.
+        if (reservation.getIsExtraTime() && (intent.getShiftS() != 0 || reservation.getRequest().hasReplaces())) {
+            reservation.setSegment(LegSegments.createSegment(reservation.getStartS() - intent.getShiftS(), reservation.getEndS() - intent.getShiftS()));
         }
     }
 

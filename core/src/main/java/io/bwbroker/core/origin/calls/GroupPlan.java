@@ -214,13 +214,8 @@ final class GroupPlan {
         }
         for (Reservation member : plan.members()) {
             String memberId = createRequestId(feed, member, revision, revisionId);
-            Reservation.Builder named =
-                    member.toBuilder().setRequestId(memberId).setGroupId(group.getGroupId());
-            if (addsExtraTime(member)) {
-                named.getSegmentBuilder().setRequestId(memberId);
-            }
-            members.add(named.build());
-            group.addRequestIds(memberId);
+            members.add(member.toBuilder().setRequestId(memberId).setGroupId(group.getGroupId()).build());
+group.addRequestIds(memberId);
         }
         Set<String> recoveredIds = recovered == null ? Set.of() : Set.copyOf(recovered.getReleasedRequestIdsList());
         plan.releases().stream()
@@ -270,7 +265,8 @@ final class GroupPlan {
         boolean backup = !Reservations.isPrimary(member);
         boolean newBackup = backup && !feed.getIntent().containsBackups(member.getLegId());
 
-        String requestId = revision.hasExtendS() && !newBackup && !addsExtraTime(member)
+        boolean addsExtraTime = !member.getRequest().hasReplaces() && member.getIsExtraTime();
+        String requestId = revision.hasExtendS() && !newBackup && !addsExtraTime
                 ? sequences.createRequestId(group.getCustomer(), "revision-")
                 : member.getFeedId() + (backup ? ":backup" : "") + (newBackup ? "" : ":" + revisionId);
         while (!Identifiers.isValidRequestId(requestId)
@@ -279,10 +275,6 @@ final class GroupPlan {
             requestId = sequences.createRequestId(group.getCustomer(), "revision-");
         }
         return requestId;
-    }
-
-    private static boolean addsExtraTime(Reservation member) {
-        return !member.getRequest().hasReplaces() && Reservations.isExtraTime(member);
     }
 
     private void checkSize() {

@@ -131,7 +131,7 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
                         if (joinedLegs.add(List.of(assigned.getFeedId(), legId))) {
                             assigned.setLegId(legId);
                             if (feed.getIntent().containsBackups(legId) && backup.getStartS() > feeds.getNowS()) {
-                                Reservations.markExtraTime(assigned, backup.getRequestId(), feed.getIntent());
+                                Reservations.markExtraTime(assigned, feed.getIntent());
                             }
                         }
                     }
@@ -514,7 +514,7 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
                 .setMbps(Reservations.isPrimary(base) ? leg.getMbps() : last.getMbps())
                 .addAllPath(last.getPathList());
         setInterval(reservation, request, startS);
-        Reservations.markExtraTime(reservation, reservation.getRequestId(), feed.getIntent());
+        Reservations.markExtraTime(reservation, feed.getIntent());
         reservation.setMayShareLinks(!Reservations.hasSites(last, leg)
                 || !listFailedLinks(last, reservation).isEmpty());
         FeedTerms.applyToChange(
@@ -578,7 +578,7 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
                 request.hasStartS() ? request.getStartS() : part.startS());
         FeedTerms.applyToChange(reservation, Map.of());
         if (Reservations.isExtraTime(named)) {
-            Reservations.markExtraTime(reservation, reservation.getRequestId(), feed.getIntent());
+            Reservations.markExtraTime(reservation, feed.getIntent());
         }
         if (!part.isWhole() && Reservations.isUnreleased(old)) {
             keepOtherTime(reservation, part);
@@ -611,7 +611,8 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
             replacement
                     .setOriginalRequestId(Reservations.getOriginalId(old))
                     .setBranch(old.getBranch())
-                    .setStartMoveCount(old.getStartMoveCount());
+                    .setStartMoveCount(old.getStartMoveCount())
+.getSegmentBuilder().setRequestId(replacement.getRequestId());
         }
     }
 
