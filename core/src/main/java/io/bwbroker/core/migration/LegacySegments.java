@@ -146,10 +146,11 @@ public final class LegacySegments {
         }
         // A revision of format version 3 has recorded nothing, and has left the extra time at the end of its
         // replacement.
-        Reservation first = holder.hasIsExtraTime() || holder.getOriginalRequestId().isEmpty()
-                ? null
-                : reader.findRow(
-                        StoreKeys.createReservationKey(holder.getCustomer(), originalId), Reservation.parser());
+        Reservation first =
+                holder.hasIsExtraTime() || holder.getOriginalRequestId().isEmpty()
+                        ? null
+                        : reader.findRow(
+                                StoreKeys.createReservationKey(holder.getCustomer(), originalId), Reservation.parser());
         if (first == null || !Reservations.isExtraTime(first)) {
             return List.of();
         }

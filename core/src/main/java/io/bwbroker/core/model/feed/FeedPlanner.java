@@ -13,7 +13,6 @@ import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedLeg;
 import io.bwbroker.proto.FeedRevision;
-import io.bwbroker.proto.FeedSegment;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import java.util.ArrayList;
@@ -403,8 +402,10 @@ public final class FeedPlanner {
                     .filter(segment -> segment.getRequestId().equals(originalId)
                             && Math.max(nowS, segment.getStartS()) == part.startS
                             && segment.getEndS() == part.endS)
-                    .forEach(segment ->
-                            reservation.setIsExtraTime(true).setSegment(LegSegments.createSegment(segment.getStartS() - intent.getShiftS(), segment.getEndS() - intent.getShiftS())));
+                    .forEach(segment -> reservation
+                            .setIsExtraTime(true)
+                            .setSegment(LegSegments.createSegment(
+                                    segment.getStartS() - intent.getShiftS(), segment.getEndS() - intent.getShiftS())));
         }
         reservation.setRequest(request);
         Reservation template = findTemplate(part, legId);

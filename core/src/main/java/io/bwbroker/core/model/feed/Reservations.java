@@ -82,8 +82,10 @@ public final class Reservations {
     public static void markExtraTime(Reservation.Builder reservation, FeedIntent intent) {
         reservation.setIsExtraTime(reservation.getStartS() > intent.getStartS());
         // The start of a replacement can still change.
-        if (reservation.getIsExtraTime() && (intent.getShiftS() != 0 || reservation.getRequest().hasReplaces())) {
-            reservation.setSegment(LegSegments.createSegment(reservation.getStartS() - intent.getShiftS(), reservation.getEndS() - intent.getShiftS()));
+        if (reservation.getIsExtraTime()
+                && (intent.getShiftS() != 0 || reservation.getRequest().hasReplaces())) {
+            reservation.setSegment(LegSegments.createSegment(
+                    reservation.getStartS() - intent.getShiftS(), reservation.getEndS() - intent.getShiftS()));
         }
     }
 

@@ -214,8 +214,11 @@ final class GroupPlan {
         }
         for (Reservation member : plan.members()) {
             String memberId = createRequestId(feed, member, revision, revisionId);
-            members.add(member.toBuilder().setRequestId(memberId).setGroupId(group.getGroupId()).build());
-group.addRequestIds(memberId);
+            members.add(member.toBuilder()
+                    .setRequestId(memberId)
+                    .setGroupId(group.getGroupId())
+                    .build());
+            group.addRequestIds(memberId);
         }
         Set<String> recoveredIds = recovered == null ? Set.of() : Set.copyOf(recovered.getReleasedRequestIdsList());
         plan.releases().stream()

@@ -107,20 +107,29 @@ public final class Diversity {
                 .toList();
     }
 
-    /** Returns the routes that the primary {@code member} avoids if it can: of the backups that a revision changes with it, or that follow another backup. */
+    /** Returns the present routes of the backups that a revision changes together with its primary {@code member}, and that must avoid it. */
     List<Route> listBackupRoutes(Reservation member) {
+        if (!member.hasIntent() || !Reservations.isPrimary(member)) {
+            return List.of();
+        }
+        Set<List<String>> paths = members.stream()
+                .filter(backup -> isBackupOf(backup, member) && !mayShareRoute(member, backup))
+                .map(backup -> List.copyOf(backup.getPathList()))
+                .collect(Collectors.toSet());
+        return getBookedByRoute(member).keySet().stream()
+                .filter(route -> paths.contains(route.links()))
+                .toList();
+    }
+
+    /** Returns the routes of the backups that follow another backup, if {@code member} changes their primary. */
+    List<Route> listFollowerRoutes(Reservation member) {
         if (!Reservations.isPrimary(member)
                 || !(member.hasIntent() || member.getRequest().hasReplaces())) {
             return List.of();
         }
-        Set<List<String>> paths = members.stream()
-                .filter(backup -> member.hasIntent() && isBackupOf(backup, member))
-                .map(backup -> List.copyOf(backup.getPathList()))
-                .collect(Collectors.toSet());
         return getBookedByRoute(member).entrySet().stream()
-                .filter(booked -> paths.contains(booked.getKey().links())
-                        || booked.getValue().stream()
-                                .anyMatch(backup -> isBackupOf(backup, member) && mayShareRoute(member, backup)))
+                .filter(booked -> booked.getValue().stream()
+                        .anyMatch(backup -> isBackupOf(backup, member) && mayShareRoute(member, backup)))
                 .map(Map.Entry::getKey)
                 .toList();
     }

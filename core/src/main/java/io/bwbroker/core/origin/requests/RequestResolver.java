@@ -360,17 +360,22 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
                 || (firstRoute != null && exclusions.allowsRoute(firstRoute) && !preferred.allowsRoute(firstRoute))) {
             preferred = diverse;
         }
+        Exclusions ideal = addRoutes(preferred, diversity.listFollowerRoutes(reservation), allowedDomain);
+        if (fixedRoute != null
+                || (firstRoute != null && preferred.allowsRoute(firstRoute) && !ideal.allowsRoute(firstRoute))) {
+            ideal = preferred;
+        }
         RouteSearch search = new RouteSearch(
                 state,
                 environment,
                 destinationDomain,
                 fixedRoute,
                 firstRoute,
-                preferred,
+                ideal,
                 protectable || request.getProtectable());
         if (Feeds.isChange(reservation)) {
-            List<Exclusions> choices =
-                    Lists.newArrayList(preferred, diverse, reservation.getMayShareLinks() ? exclusions : diverse);
+            List<Exclusions> choices = Lists.newArrayList(
+                    ideal, preferred, diverse, reservation.getMayShareLinks() ? exclusions : diverse);
             if (withFailedLinks != null) {
                 choices.add(addRoutes(addRoutes(withFailedLinks, primaryRoutes, ""), bookedRoutes, allowedDomain));
                 if (reservation.getMayShareLinks()) {
@@ -612,7 +617,8 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
                     .setOriginalRequestId(Reservations.getOriginalId(old))
                     .setBranch(old.getBranch())
                     .setStartMoveCount(old.getStartMoveCount())
-.getSegmentBuilder().setRequestId(replacement.getRequestId());
+                    .getSegmentBuilder()
+                    .setRequestId(replacement.getRequestId());
         }
     }
 
