@@ -43,21 +43,19 @@ class History(NamedTuple):
     deleted_extension: str
     # None if the call must get 400 and change nothing.
     expected_released_hours: set[int] | None
-    # Of a replacement of the extension, which is sent only if its release must get 400.
-    expected_replacement_status: int = 400
 
 
 HISTORIES = {
     "clipped": History(create_move(4), None, "first", None),
     "unchanged": History(create_move(1), None, "first", None),
     "advanced": History(create_move(-2), None, "first", None),
-    "released": History(create_move(5), None, "first", None),
+    "released": History(create_move(5), None, "first", {8, 9}),
     "stretched": History(create_move(4), None, "second", {9}),
     "postponed": History(create_move(24), None, "first", {27, 28}),
     "postponed-duration": History(create_move(24) | {"duration_s": 6 * HOUR_S}, None, "first", None),
     "resized": History({"mbps": 20}, None, "first", {3, 4}),
-    "resized-clipped": History({"mbps": 20}, create_move(4), "first", None),
-    "resized-released": History({"mbps": 20}, create_move(24), "first", None, 409),
+    "resized-clipped": History({"mbps": 20}, create_move(4), "first", {7, 8}),
+    "resized-released": History({"mbps": 20}, create_move(24), "first", {27, 28}),
     "extended": History({"extend_s": HOUR_S}, create_move(4), "first", {7, 8}),
 }
 

@@ -30,9 +30,7 @@ class MovedExtensionUpgradeTest(unittest.TestCase):
                 request_id = f"{feed_id}-{history.deleted_extension}"
                 if history.expected_released_hours is None:
                     body = {"replaces": request_id, "duration_s": 60}
-                    self.cluster.call_origin(
-                        history.expected_replacement_status, "PUT", f"reservations/{feed_id}-shorter", body
-                    )
+                    self.cluster.call_origin(400, "PUT", f"reservations/{feed_id}-shorter", body)
                 for _ in range(2):
                     self.cluster.call_origin(
                         200 if history.expected_released_hours else 400, "DELETE", f"reservations/{request_id}"

@@ -19,6 +19,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the segments of a feed that format version 4 or an earlier one has stored. Its extra time is listed in the reservations that
@@ -130,8 +133,16 @@ public final class LegacySegments {
     /** Returns the extra time that {@code holder} lists, at its present interval. */
     private static List<FeedSegment> listEntries(FeedState.RowReader reader, FeedIntent intent, Reservation holder) {
         String originalId = Reservations.getOriginalId(holder);
+        Supplier<@Nullable Reservation> findFirst =
+                () -> holder.getOriginalRequestId().isEmpty()
+                        ? holder
+                        : reader.findRow(
+                                StoreKeys.createReservationKey(holder.getCustomer(), originalId), Reservation.parser());
         if (holder.hasExtraTimes()) {
+            // The remainder of a released extension has joined another chain, and still lists the released time.
             return holder.getExtraTimes().getEntriesList().stream()
+                    .filter(entry -> entry.hasChainHash()
+                            || Stream.ofNullable(findFirst.get()).allMatch(Reservations::isExtraTime))
                     .map(entry -> (entry.hasChainHash()
                                     ? FeedSegment.newBuilder().setRequestIdHash(entry.getChainHash())
                                     : FeedSegment.newBuilder().setRequestId(originalId))
@@ -146,11 +157,7 @@ public final class LegacySegments {
         }
         // A revision of format version 3 has recorded nothing, and has left the extra time at the end of its
         // replacement.
-        Reservation first =
-                holder.hasIsExtraTime() || holder.getOriginalRequestId().isEmpty()
-                        ? null
-                        : reader.findRow(
-                                StoreKeys.createReservationKey(holder.getCustomer(), originalId), Reservation.parser());
+        Reservation first = holder.hasIsExtraTime() ? null : findFirst.get();
         if (first == null || !Reservations.isExtraTime(first)) {
             return List.of();
         }

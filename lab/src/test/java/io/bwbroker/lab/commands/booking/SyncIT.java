@@ -1098,13 +1098,13 @@ class SyncIT extends SyncFixture {
 
     @Test
     void releasesNoUnreplacedExtensionThatItsRowIncludes() throws Exception {
-        runSync(0, "", createRow("included"));
-        runCommand(0, "extend extra included --duration 30m");
-        runSync(0, "", createRow("included", "19:00", "21:30"));
+        runSync(0, "", createRow("unreplaced"));
+        runCommand(0, "extend extra unreplaced --duration 30m");
+        runSync(0, "", createRow("unreplaced", "19:00", "21:30"));
 
-        assertThat(runCommand(2, "release included:extra")).contains("nothing was released");
+        assertThat(runCommand(2, "release unreplaced:extra")).contains("nothing was released");
 
-        assertLegs("included", "19:00", "21:30", "primary");
+        assertLegs("unreplaced", "19:00", "21:30", "primary");
     }
 
     @Test
