@@ -3,12 +3,14 @@ package io.bwbroker.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.PathMarker;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.check.ClientCall;
+import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.SignalNetwork;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -109,6 +111,34 @@ class SlowPathTest {
         scenario.dropTypes();
         scenario.runForMs(5_000);
         assertThat(scenario.checked.model().countHolds()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"d1", "d2"})
+    void repeatsByTimerTowardPreviousRelease(String oldDomainId) {
+        network.setBorderRewriter(envelope -> {
+            BorderMessage.Builder message = envelope.parseBorderMessage().toBuilder();
+            if (message.hasEvidence() && envelope.from().equals(oldDomainId)) {
+                message.getEvidenceBuilder().clearFeatureLevel();
+            }
+            return new Envelope(
+                    envelope.from(),
+                    envelope.to(),
+                    envelope.signal().toBuilder()
+                            .setBorderMessage(message.build().toByteString())
+                            .build());
+        });
+        scenario.crashLeader(oldDomainId);
+        scenario.runForMs(1_000);
+        List<Envelope> markers = new ArrayList<>();
+        network.setMarkerInterceptor(envelope -> envelope.to().equals(oldDomainId) && markers.add(envelope));
+        scenario.dropSignals(envelope -> envelope.matches("d1", "d2", Signal.Type.HOLD));
+        ClientCall<Reservation> call = scenario.reserve("r", 1);
+        scenario.dropTypes();
+        scenario.runForMs(400);
+
+        assertThat(call.getValue().getPhase()).isEqualTo(Reservation.Phase.CONFIRMED);
+        assertThat(markers).isEmpty();
     }
 
     @Test
