@@ -15,7 +15,8 @@ A release now works beside the previous one, `4c695a28`, and opens the stored da
 | The version in a session's first `SignalBatch` | `adc90eb` and `4c695a28` both send 3. |
 | The broker inspects the evidence | `92ab653` sends none. In the simulation a signal can overtake it, so the broker cannot conclude anything from its absence. |
 | Report a session only after the peer's evidence | Both ends would wait for each other. An announcement before that costs a round trip in each failover. |
-| **The session's first frame must contain evidence with `last_deposit` or a feature level** | Chosen. `92ab653` is silent while idle, so a third heartbeat before any signal also counts. |
+| The session's first frame must contain evidence | Tried first. `chaos charge-drift` loses 2% of all signals, and so made a current neighbour unreachable. |
+| **The session itself announces version 4 in its first frame; `4c695a28` is known by `last_deposit` in its evidence** | Chosen. `92ab653` is silent while idle, so a third heartbeat before any signal also counts. |
 
 Until that frame arrives, the broker counts the neighbour as connected and may send to it. None of the neighbour's signals reaches the broker.
 

@@ -209,7 +209,7 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
         return () -> {
             acceptSessionFrame(peerConnection, type);
             NeighbourConnection connection = Objects.requireNonNull(selected);
-            if (connection.recordSignals() && !PeerReleases.isSupported(signals)) {
+            if (connection.recordSignals() && !PeerReleases.isSupported(payload, signals)) {
                 refuseLeader(connection);
             } else {
                 owner.getListener().onSignals(domainId, signals);
@@ -285,7 +285,7 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
         }
         if (session == null && selected != null && selected.getRemoteStatus().selectedTerm() == owner.getLeaderTerm()) {
             PeerConnection connection = selected.getConnection();
-
+            connection.sendFrame(FrameType.SIGNALS, PeerReleases.createAnnouncement());
             session = new Session(
                     connection,
                     new SignalWriter(connection),

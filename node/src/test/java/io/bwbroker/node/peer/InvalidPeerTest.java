@@ -156,7 +156,9 @@ class InvalidPeerTest extends PeerTestBase {
     private RawPeer openSession() throws IOException {
         RawPeer peer = RawPeer.connect(target, domainB.issueCertificate(0)).exchangeHello();
         target.events.clear();
-        peer.write(encodeStatus(1, 1)).write(RawPeer.encodeSignals(TestPeer.EVIDENCE));
+        peer.write(encodeStatus(1, 1))
+                .write(encodeFrame(
+                        FrameType.SIGNALS, PeerReleases.createAnnouncement().array()));
         TestPeer.waitUntil(() -> assertThat(target.events).contains("+b"));
         return peer;
     }

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Bytes;
 import io.bwbroker.proto.DepositChunk;
 import io.bwbroker.proto.Evidence;
+import io.bwbroker.proto.SignalBatch;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,6 +46,18 @@ class UnsupportedReleaseTest extends PeerTestBase {
             peer.write(Bytes.concat(PREVIOUS_RELEASE_EVIDENCE, SIGNAL_FRAME));
 
             assertThat(target.signals.take()).isEqualTo(createSignal(1));
+        }
+    }
+
+    @Test
+    void acceptsThisReleaseAlthoughItsEvidenceIsLost() throws Exception {
+        byte[] announcement = encodeFrame(
+                FrameType.SIGNALS,
+                SignalBatch.newBuilder().setVersion(4).build().toByteArray());
+        try (RawPeer peer = connectAsLeader(1)) {
+            peer.write(Bytes.concat(announcement, SIGNAL_FRAME));
+
+            TestPeer.waitUntil(() -> assertThat(target.signals).containsExactly(createSignal(1)));
         }
     }
 
