@@ -129,6 +129,19 @@ class RestoredTokenTest(unittest.TestCase):
         self.assertEqual(call_operator(self.domain, "GET", "tokens").status, 401)
         self.check_command("carrier", "token", "list")
 
+    def test_key_of_the_ca_replaces_a_lost_token(self):
+        manifest_file = self.cluster.directory / "cluster.json"
+        manifest = manifest_file.read_bytes()
+        self.check_command("carrier", "token", "rotate", "lost")
+        manifest_file.write_bytes(manifest)
+        self.assertNotEqual(self.cluster.run_command("carrier", "token", "list").returncode, 0)
+
+        self.check_command("carrier", "token", "reset", "third")
+
+        self.check_command("carrier", "token", "revoke", "lost")
+        self.assertIn("(ca)", self.cluster.run_command("carrier", "changes").stdout)
+        self.assertEqual(call_operator(self.domain, "GET", "tokens").status, 401)
+
     def test_token_that_was_rotated_after_the_backup_stays_revoked(self):
         self.check_command("carrier", "backup", self.backup_file)
         self.check_command("carrier", "token", "rotate", "second")

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -70,6 +71,10 @@ final class Authorities {
                 .issueNodeCertificate(
                         node.domain(), node.node(), node.getLocalMember().host())
                 .write(node.certificateFile(), node.keyFile());
+    }
+
+    String createOperatorToken(String domainId) {
+        return read(getStage() == Stage.ACTIVE ? active : domain).createOperatorToken(domainId, Instant.now());
     }
 
     void stageCa(String domainId, List<NodeConfig> nodes) throws IOException {

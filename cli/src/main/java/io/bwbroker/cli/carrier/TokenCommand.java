@@ -69,18 +69,39 @@ final class TokenCommand {
             if (revokeReplacedToken(carrier) && id.equals(findCurrentTokenId(carrier))) {
                 return;
             }
-            String oldToken = carrier.readDomain().operatorToken();
-            String token = requestToken(carrier, id, null);
-            Files.writeString(
-                    carrier.getFiles().getReplacedTokensFile(),
-                    Tokens.hashToken(oldToken) + "\n",
-                    StandardOpenOption.CREATE,
-                    StandardOpenOption.APPEND,
-                    StandardOpenOption.SYNC);
-            ClusterManifest.writePrivateFile(carrier.getFiles().getUnrevokedTokenFile(), oldToken);
-            writeTokens(carrier, token, carrier.readDomain().customerTokens());
-            revokeReplacedToken(carrier);
+            replaceOperatorToken(carrier, requestToken(carrier, id, null));
         }
+    }
+
+    @Command(
+            name = "reset",
+            description = "As rotate, but with the key of the domain's CA, if no operator token works any more.")
+    void resetOperatorToken(
+            @Mixin Carrier carrier, @Parameters(paramLabel = "ID", description = ID_DESCRIPTION) String id)
+            throws IOException {
+        try (var _ = carrier.acquireLock();
+                OperatorClient client = carrier.openClient(new Authorities(carrier.getFiles())
+                        .createOperatorToken(carrier.readDomain().id()))) {
+            replaceOperatorToken(
+                    carrier,
+                    client.call("POST", "/v1/domain/tokens", new TokenRequest(id, null))
+                            .path("token")
+                            .asText());
+        }
+        System.out.println("Find the lost token with `carrier token list`, and revoke it.");
+    }
+
+    private static void replaceOperatorToken(Carrier carrier, String token) throws IOException {
+        String oldToken = carrier.readDomain().operatorToken();
+        Files.writeString(
+                carrier.getFiles().getReplacedTokensFile(),
+                Tokens.hashToken(oldToken) + "\n",
+                StandardOpenOption.CREATE,
+                StandardOpenOption.APPEND,
+                StandardOpenOption.SYNC);
+        ClusterManifest.writePrivateFile(carrier.getFiles().getUnrevokedTokenFile(), oldToken);
+        writeTokens(carrier, token, carrier.readDomain().customerTokens());
+        revokeReplacedToken(carrier);
     }
 
     /** Finishes a rotation that has written cluster.json, and returns whether there was one. */

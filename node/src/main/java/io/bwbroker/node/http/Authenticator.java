@@ -3,10 +3,12 @@ package io.bwbroker.node.http;
 import io.bwbroker.core.model.names.Tokens;
 import io.bwbroker.node.http.transport.ApiLimits;
 import io.bwbroker.node.http.transport.Exchange;
+import io.bwbroker.node.security.AuthorityTokens;
 import io.bwbroker.proto.Credential;
 import io.bwbroker.proto.DomainConfig;
 import io.netty.util.AsciiString;
 import java.security.MessageDigest;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,9 +22,19 @@ final class Authenticator {
     private static final String SCHEME_PREFIX = "Bearer ";
     private static final int MAX_VERIFIED_COUNT = 4;
 
+    /** Of a token that the domain's CA has signed. No stored token can have this ID. */
+    private static final Credential AUTHORITY =
+            Credential.newBuilder().setId("(ca)").build();
+
     private final Map<String, Credential> credentialsByHash = new HashMap<>();
     private final List<VerifiedHeader> verifiedHeaders = new ArrayList<>();
+    private final AuthorityTokens authorityTokens = new AuthorityTokens();
+    private final String domainId;
     private @Nullable DomainConfig indexedConfig;
+
+    Authenticator(String domainId) {
+        this.domainId = domainId;
+    }
 
     static boolean isBearer(@Nullable AsciiString authorization) {
         return authorization != null
@@ -58,7 +70,15 @@ final class Authenticator {
                 return verified.credential();
             }
         }
-        Credential credential = credentialsByHash.get(Tokens.hashToken(parseToken(authorization)));
+        String token = parseToken(authorization);
+        Credential credential = credentialsByHash.get(Tokens.hashToken(token));
+        if (credential == null && AuthorityTokens.hasPrefix(token)) {
+            return config.getDirectory().getDomainsList().stream()
+                            .anyMatch(domain -> domain.getId().equals(domainId)
+                                    && authorityTokens.verifyToken(token, domain, Instant.now()))
+                    ? AUTHORITY
+                    : null;
+        }
         if (credential != null) {
             if (verifiedHeaders.size() == MAX_VERIFIED_COUNT) {
                 verifiedHeaders.removeLast();

@@ -53,7 +53,7 @@ public final class Dispatcher implements ConnectionSet.Handler {
     private final Forwarder forwarder;
     private final CallBudget budget;
     private final CallBudget encodingBudget = new CallBudget(MAX_ENCODING_KIB);
-    private final Authenticator authenticator = new Authenticator();
+    private final Authenticator authenticator;
     private volatile PublishedView publishedView = new PublishedView(DomainConfig.getDefaultInstance(), null);
     private List<HeldCall> heldCalls = new ArrayList<>();
     private @Nullable CachedProblem lastProblem;
@@ -76,6 +76,7 @@ public final class Dispatcher implements ConnectionSet.Handler {
         this.counters = counters;
         this.leaderLocator = leaderLocator;
         this.forwarder = forwarder;
+        this.authenticator = createAuthenticator();
         this.budget = new CallBudget(limits.maxCallCount());
     }
 
@@ -106,6 +107,11 @@ public final class Dispatcher implements ConnectionSet.Handler {
     /** Any thread may call this method. */
     PublishedView getPublishedView() {
         return publishedView;
+    }
+
+    /** Each thread has its own. */
+    Authenticator createAuthenticator() {
+        return new Authenticator(leaderLocator.getDomainId());
     }
 
     public void publishView() {

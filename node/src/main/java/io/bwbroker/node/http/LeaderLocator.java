@@ -24,6 +24,10 @@ public final class LeaderLocator {
         this.broker = broker;
     }
 
+    String getDomainId() {
+        return nodeConfig.domain();
+    }
+
     boolean isLeading() {
         return replica.getStatus().role() == Replica.Role.LEADER;
     }

@@ -10,11 +10,12 @@ import org.jspecify.annotations.Nullable;
 abstract class PublishedViewHandler implements ConnectionSet.Handler {
     final RouteTable routes;
     final Dispatcher dispatcher;
-    private final Authenticator authenticator = new Authenticator();
+    private final Authenticator authenticator;
 
     PublishedViewHandler(RouteTable routes, Dispatcher dispatcher) {
         this.routes = routes;
         this.dispatcher = dispatcher;
+        this.authenticator = dispatcher.createAuthenticator();
     }
 
     @Override

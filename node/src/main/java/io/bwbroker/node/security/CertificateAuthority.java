@@ -83,6 +83,11 @@ public final class CertificateAuthority {
         return authority.getCertificatePem();
     }
 
+    /** Returns an operator token that the nodes of {@code domainId} accept for a few minutes around {@code now}. */
+    public String createOperatorToken(String domainId, Instant now) {
+        return AuthorityTokens.createToken(authority, domainId, now);
+    }
+
     /** Creates a key, and a certificate for both the API and the peer port. {@code host} is an IP address or DNS name. */
     public CertifiedKey issueNodeCertificate(String domainId, String nodeId, String host) {
         return issueNodeCertificate(new PeerName(domainId, nodeId), host, Instant.now());

@@ -43,7 +43,7 @@ public final class Signatures {
         }
     }
 
-    private static boolean verifySignature(X509Certificate certificate, byte[] data, byte[] signature)
+    static boolean verifySignature(X509Certificate certificate, byte[] data, byte[] signature)
             throws GeneralSecurityException {
         Signature verifier = Signature.getInstance(ALGORITHM);
         verifier.initVerify(certificate.getPublicKey());
