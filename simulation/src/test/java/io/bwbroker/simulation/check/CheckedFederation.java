@@ -152,10 +152,15 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
                 actual);
     }
 
-    /** Returns how many stored refusals for {@code price} are of the reroute of a reservation that is still booked. */
+    /**
+     * Returns how many stored refusals that time may end are of the reroute of a reservation that is still booked. Only the first lasting
+     * refusal is stored, so that of a running reservation for {@code capacity} can hide a later one for {@code price}.
+     */
     private long countRefusedForPrice() {
         return listRefusedReroutes().stream()
-                .filter(row -> row.getRefusal().getReason() == Refusal.Reason.PRICE)
+                .filter(row -> row.getRefusal().getReason() == Refusal.Reason.PRICE
+                        || (row.getRefusal().getReason() == Refusal.Reason.CAPACITY
+                                && row.getStartS() <= row.getArrivalMs() / 1000 + 1))
                 .filter(row -> {
                     String originId = row.getHops(0).getDomain();
                     return model.getDomain(originId)
