@@ -1,9 +1,11 @@
-"""Restores domains from backups that precede all their feeds. It fails if anything is lost; times are only reported."""
+"""Restores domains from backups that precede their feeds. It fails if anything is lost; times are only reported."""
 
 import argparse
+import os
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 from uuid import uuid4
 
@@ -86,13 +88,24 @@ def run_audit(cluster: Cluster, *history_names: str) -> None:
     print(check_command(cluster, "audit", *(f"--history={cluster.work_directory / name}" for name in history_names)))
 
 
-def run_chain(cluster: Cluster, feed_count: int, restore_count: int, kills_leader: bool) -> None:
+def read_cpu_s(node: Node) -> float:
+    user_ticks, system_ticks = Path(f"/proc/{node.find_pid()}/stat").read_text().rpartition(")")[2].split()[11:13]
+    return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
+
+
+def run_chain(cluster: Cluster, feed_count: int, history_count: int, restore_count: int, kills_leader: bool) -> None:
     cluster.start_nodes()
+    if history_count:
+        run_load(cluster, "history", "--preload", history_count, "--duration", 0, "--scale", 0.1, "--seed", 2)
     back_up_domain(cluster, "a")
     run_load(cluster, "preload", "--preload", feed_count, "--duration", 0, "--scale", 0.1)
+    expected_count = history_count + feed_count
     for _ in range(restore_count):
+        neighbour = cluster.find_leader("b")
+        start_cpu_s = read_cpu_s(neighbour)
         charge_count = restore_domain(cluster, "a", kills_leader)
-        assert charge_count == feed_count, f"charge_count={charge_count}, expected {feed_count}"
+        print(f"neighbour_cpu_s={read_cpu_s(neighbour) - start_cpu_s:.2f}", flush=True)
+        assert charge_count == expected_count, f"charge_count={charge_count}, expected {expected_count}"
     run_audit(cluster, "preload")
 
 
@@ -163,6 +176,7 @@ def main() -> None:
     parser.add_argument(
         "--restores", type=int, default=1, help="how often to restore the origin of a three-domain chain"
     )
+    parser.add_argument("--history", type=int, default=0, help="the feeds to book on the chain before the backup")
     parser.add_argument("--failover", action="store_true", help="kill the chain's recovering leader halfway")
     parser.add_argument(
         "--kickoff", action="store_true", help="use the full federation, under load, instead of the chain"
@@ -178,7 +192,7 @@ def main() -> None:
         elif arguments.groups:
             run_groups(cluster, arguments.feeds, arguments.restores)
         else:
-            run_chain(cluster, arguments.feeds, arguments.restores, arguments.failover)
+            run_chain(cluster, arguments.feeds, arguments.history, arguments.restores, arguments.failover)
         cluster.keep_directory = False
     finally:
         cluster.close()

@@ -10,7 +10,9 @@
 
 **Fix.** The evidence lists the links of the border that the sender owns. While the configuration is lost, a record leaves such a link out. A neighbour that may have lost data itself sends no list, since its claim could be outdated and oversell the link.
 
-**Left.** The old link is still used if that neighbour is suspended, runs an earlier release, or is heard only after another neighbour has returned the record, and if the domain has used the ID again for a link of its own with other ends. If the link was the last of its border, the repeated removal needs a temporary second link.
-`known-bugs/core/restore_cannot_repeat_link_removal.py` shows the last case. It needs a conflict that permits the removal, which was not attempted.
+**An ID with other ends.** The domain can also use the ID again for a link of its own. A record names the neighbour at the end of each link, so a mismatch with the restored link proves the lost removal.
+Such a record is a conflict, which permits that removal. Forbidding the reuse of IDs would have broken a working call, and not covered the IDs that were already reused.
 
-**Test.** `RestartEvidenceTest.recoveredReservationOmitsLinkThatWasGivenAway`.
+**Left.** The old link is still used if the neighbour that took it over is suspended, or is heard only after another neighbour has returned the record. Both links then have the same ends.
+
+**Tests.** `RestartEvidenceTest.recoveredReservationOmitsLinkThatWasGivenAway` and `recoveredReservationWaitsForTheLinkThatHasTakenTheIdOfAnother`.

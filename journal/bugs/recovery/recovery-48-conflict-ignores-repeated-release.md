@@ -13,8 +13,7 @@ The first one is then a conflict, its `DELETE` stays 202, and the link is blocke
 
 The first version also skipped the conflict of an unknown link. A model tester showed that the domain then took a lost border for a closed one, and answered the release in its neighbour's place. That conflict stays.
 
-**Limit.** An origin that has lost its own pending release gets no `RELEASE`. It reports the conflict, which ends with a capacity increase or the release of the other reservation.
+**The origin** gets no `RELEASE`, so it kept the conflict. It now deposits a release whose next domain is disconnected, whose signal stalls, or which waits for a permit, and the 202 waits for that.
+A recovery adopts such a reservation without the capacity check, and frees it at once. An ordinary release still has no deposit.
 
-**Tests.** `DepositTest.repeatedReleaseEndsTheConflictOfARestoredTransitDomain` and `RestartEvidenceTest.releaseWaitsForBorderThatTheBackupLacks`.
-
-**Still open.** The limit breaks promise V1: the retry of the `DELETE` gets 503, and the release is lost. It is a known issue in the README, with the test `DepositTest.expectedFailureOriginThatHasLostItsPendingReleaseKeepsTheConflict`.
+**Tests.** `DepositTest.repeatedReleaseEndsTheConflictOfARestoredTransitDomain`, `DepositTest.originKeepsItsPendingReleaseAndTheReservationThatHasTakenItsCapacity` and `RestartEvidenceTest.releaseWaitsForBorderThatTheBackupLacks`.

@@ -1,15 +1,13 @@
-# recovery-50: a restore loses the `impaired` and `restored` events of a rerouted reservation (open)
+# recovery-50: a restore lost the events `impaired` and `restored`
 
 **Found by** a model tester of the core, in loads with restores and rollbacks (24 of 310 and 6 of 332 reservations).
 
-**How it shows.** With an outage and a reroute after the backup, the event feed reads `confirmed`, `impaired`, `replaced`, `confirmed`, `restored`.
-After the restore it reads `confirmed`, `replaced`, `confirmed`. The reservation's `disruptions` still has the outage.
-A reader that had not reached those events never gets them. D7 promises the event, and no document lists this loss.
+**Symptom.** With an outage and a reroute after the backup, the event feed read `confirmed`, `impaired`, `replaced`, `confirmed`, `restored`. After the restore it read `confirmed`, `replaced`, `confirmed`.
 
-**Cause,** as read in the code. `RecordApplier` reports a recovered reservation by its phase, and adds only a missing `confirmed`. A reservation that returns as released
-already has the outage, and nothing reports that.
+**Cause.** Only the repeated notice of an outage caused these events again, and a released reservation gets none.
 
-**Attempt.** No fix was tried beyond that reading. It needs a list of unreported disruptions in the record, as `unreported_request_ids` is for `confirmed`, and a `restored` in its
-right order after the reroute's `confirmed`. That changes the log's format and the events of every recovery, and there was no time to test it.
+**Fix.** The events are deposited with the reservation that they followed, and published after its `confirmed`. For a booked reservation, those after the last `restored` are left to the notice.
 
-**Test.** `known-bugs/core/restore_loses_impaired_event.py`.
+**Wrong guess.** The first version left all events of a booked reservation to the notices. An owner forgets a withdrawn outage once the origin has answered, so its events were still lost.
+
+**Tests.** `DepositContentTest.eventsOfAnOutageReturnInTheirOrder` and `eventsOfAWithdrawnOutageReturnOnce`.

@@ -92,7 +92,7 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
     }
 
     /**
-     * Returns {@code record} with this domain's commit receipt, if it is the release of a commit that {@code log} has. 92ab653 has
+     * Returns {@code record} with this domain's commit receipt, if it is the release of a commit that {@code log} has. Format version 1 has
      * neither sealed nor kept receipts, and the stored commit proves as much. The release still needs its own receipt.
      */
     BorderRecord addMissingReceipt(BorderRecord record, LeaderLog log) {

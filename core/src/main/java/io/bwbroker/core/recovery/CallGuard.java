@@ -139,9 +139,10 @@ public final class CallGuard {
     }
 
     private boolean mayLackLoad(String linkId) {
-        return !hasReached(RecoveryPhase.RECOVERED)
-                || recovery.getDepth() < NeighbourScan.FULL_DEPTH
-                || recovery.listBlockedLinks().contains(linkId);
+        return !recovery.isLinkIdReused(linkId)
+                && (!hasReached(RecoveryPhase.RECOVERED)
+                        || recovery.getDepth() < NeighbourScan.FULL_DEPTH
+                        || recovery.listBlockedLinks().contains(linkId));
     }
 
     /** @throws InvalidInputException if the request is not decided here: before {@code minPhase}, or while its outcome may return */

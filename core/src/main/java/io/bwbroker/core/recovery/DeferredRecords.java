@@ -1,8 +1,10 @@
 package io.bwbroker.core.recovery;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.RecoveryReport.Conflict;
@@ -50,6 +52,7 @@ final class DeferredRecords {
         final Set<String> neighbourIds = new TreeSet<>();
         final Set<ByteString> feedKeys = new HashSet<>();
         final Map<String, BlockedLink> blockedLinks = new TreeMap<>();
+        final SetMultimap<String, String> otherEndsByLink = HashMultimap.create();
         final List<Conflict> conflicts = new ArrayList<>();
         final List<Conflict> dependents = new ArrayList<>();
         /** The latest records of each border, newest first. */
@@ -170,6 +173,11 @@ final class DeferredRecords {
                 : summary.conflicts.isEmpty() && scansComplete ? summary.dependents : summary.conflicts;
     }
 
+    /** Returns where {@code linkId} ends according to the records that use it. */
+    Set<String> listOtherEnds(String linkId) {
+        return summary.otherEndsByLink.get(linkId);
+    }
+
     /** Returns the latest records that cross the border with {@code neighbourId}, as of the last pass. */
     List<AttemptRecord> listRecentRecords(String neighbourId) {
         return Lists.transform(summary.recentByNeighbour.get(neighbourId), VerifiedRecord::toAttemptRecord);
@@ -285,6 +293,7 @@ final class DeferredRecords {
         target.neighbourIds.add(neighbourId);
         // Also a link that the domain does not own, because the operator may add it between two passes.
         for (String linkId : List.of(local.getIngress(), local.getEgress())) {
+            target.otherEndsByLink.put(linkId, VerifiedRecord.getOtherEnd(local, linkId));
             target.blockLink(BlockedLink.newBuilder()
                     .setLink(linkId)
                     .setStartS(local.attempt().getStartS())

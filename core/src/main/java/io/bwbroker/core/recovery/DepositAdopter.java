@@ -10,12 +10,15 @@ import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Adjustments;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.core.origin.feeds.OutageEventRebuilder;
+import io.bwbroker.core.origin.rebuild.DecisionRebuilder;
 import io.bwbroker.core.origin.rebuild.DepositRebuilder;
 import io.bwbroker.core.signalling.ReceiptSealer;
 import io.bwbroker.core.signalling.ReservationReceipts;
 import io.bwbroker.core.state.ConfigChanges;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.witness.WitnessReplicator;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptRecord;
@@ -54,6 +57,7 @@ import org.jspecify.annotations.Nullable;
 record DepositAdopter(
         DomainState state,
         LeaderLog log,
+        StoreReader reader,
         ConfigChanges configChanges,
         ReceiptSealer sealer,
         DepositRebuilder rebuilder,
@@ -104,8 +108,11 @@ record DepositAdopter(
     }
 
     private void applyDeposit(long id, Deposit deposit, Consumer<BorderRecord> recordAdopter) {
+        deposit.getDecisionsList()
+                .forEach(decision -> new DecisionRebuilder(state, reader).adoptDecision(id, decision));
         deposit.getOutageChangesList().forEach(change -> adoptOutage(id, change));
         deposit.getIsolatedReleasesList().forEach(released -> adoptIsolatedRelease(id, released));
+        new OutageEventRebuilder(log).adoptEvents(id, deposit.getOutageEventsList());
         Set<ByteString> reservationKeys = new LinkedHashSet<>();
         Set<ByteString> groupKeys = new LinkedHashSet<>();
         for (Group group : deposit.getGroupsList()) {

@@ -40,6 +40,7 @@ final class DomainRecovery {
     private static final int MAX_REPLICATING_PAGE_COUNT = 2;
 
     private final DomainState state;
+    private final StoreReader reader;
     private final LeaderLog log;
     private final Scheduler scheduler;
     private final BrokerEnvironment environment;
@@ -72,6 +73,7 @@ final class DomainRecovery {
         this.directory = directory;
         this.gate = gate;
         this.state = state;
+        this.reader = reader;
         this.log = reader.log();
         this.scheduler = reader.scheduler();
         this.environment = channel.environment();
@@ -169,6 +171,14 @@ final class DomainRecovery {
                 .toList();
     }
 
+    /** Returns whether the lost configuration has removed {@code linkId}, as the deferred records of a later link with that ID show. */
+    boolean isLinkIdReused(String linkId) {
+        Set<String> otherEnds = deferred.listOtherEnds(linkId);
+        return getDepth() == NeighbourScan.FULL_DEPTH
+                && !otherEnds.isEmpty()
+                && otherEnds.stream().allMatch(neighbourId -> directory.hasOtherEnd(linkId, neighbourId));
+    }
+
     /** Returns whether {@code neighbourId} may have records that this domain lacks. */
     boolean isPending(String neighbourId) {
         return isActive()
@@ -208,6 +218,9 @@ final class DomainRecovery {
     /** Logs the start of a recovery from every neighbour. It is for the next instance to run it. */
     void suspendAdmission(long lostConfigVersion, boolean isRollback) {
         appendState(RecoveryStates.createSuspended(getState(), getState().getAwaitsOperator(), lostConfigVersion)
+                // A rollback that is noticed after the gate has opened may have any age.
+                .setScanStart(RecoveryStates.combineScanStarts(
+                        state.getHeaderView(), state.getHeaderView().getUnverifiedStart()))
                 .setFollowsRollback(isRollback || getState().getFollowsRollback())
                 .setPreviousIncarnation(
                         getState().getFollowsRollback()
@@ -247,7 +260,10 @@ final class DomainRecovery {
             List<String> others = getNeighbours().stream()
                     .filter(other -> !other.equals(neighbourId) && !isPending(other))
                     .toList();
-            appendState(getState().toBuilder().clearRecoveredNeighbours().addAllRecoveredNeighbours(others));
+            appendState(getState().toBuilder()
+                    .clearScanStart()
+                    .clearRecoveredNeighbours()
+                    .addAllRecoveredNeighbours(others));
         }
     }
 
@@ -485,8 +501,8 @@ final class DomainRecovery {
 
     private NeighbourScan createScan(ScanProgress progress) {
         return new NeighbourScan(
-                log,
-                scheduler.getOutbox(),
+                state,
+                reader,
                 channel,
                 record -> adoptRecord(progress.getNeighbour(), record),
                 this::getDepth,

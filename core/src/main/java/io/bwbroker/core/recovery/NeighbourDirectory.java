@@ -68,6 +68,14 @@ record NeighbourDirectory(DomainState state, LeaderLog log, SessionTable session
                                         && connectsDomains(linkId, id));
     }
 
+    /** Returns whether this domain's {@code linkId} is known to end elsewhere than at {@code neighbourId}, which is empty for a site. */
+    boolean hasOtherEnd(String linkId, String neighbourId) {
+        return state.getConfig().getTopology().findSiteDomain(linkId) != null
+                ? !neighbourId.isEmpty()
+                : !connectsDomains(linkId, neighbourId)
+                        && getLinkedNeighbours().stream().anyMatch(otherId -> connectsDomains(linkId, otherId));
+    }
+
     private boolean connectsDomains(String linkId, String neighbourId) {
         Topology topology = state.getConfig().getTopology();
         return neighbourId.equals(topology.findNextDomain(state.getDomainId(), linkId))

@@ -4,15 +4,20 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.RecoveryReport.Conflict;
 import io.bwbroker.core.api.RecoveryReport.NeighbourState;
+import io.bwbroker.core.model.ledger.BorderIndex;
 import io.bwbroker.core.signalling.BorderChannel;
+import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Outbox;
+import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.BorderStatus;
 import io.bwbroker.proto.ScanPage;
 import io.bwbroker.proto.ScanProgress;
 import io.bwbroker.proto.ScanRequest;
+import io.bwbroker.proto.ScanStart;
+import java.util.Objects;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -41,7 +46,9 @@ final class NeighbourScan {
             channel.sendMessage(
                     neighbourId,
                     BorderMessage.newBuilder()
-                            .setScanRequest(message.toBuilder().setDepth(ownDepth.getAsInt())));
+                            .setScanRequest(message.toBuilder()
+                                    .mergeFrom(message.getPageIndex() == 0 ? Objects.requireNonNull(start) : message)
+                                    .setDepth(ownDepth.getAsInt())));
         }
 
         @Override
@@ -50,28 +57,33 @@ final class NeighbourScan {
         }
     }
 
+    private final DomainState state;
+    private final StoreReader reader;
     private final LeaderLog log;
-    private final Outbox outbox;
     private final BorderChannel channel;
     private final Predicate<BorderRecord> adopter;
     private final IntSupplier ownDepth;
     private final String neighbourId;
     private final ScanProgress.Builder progress;
 
+    /** The fields of a first request that say where the scan starts. */
+    private @Nullable ScanRequest start;
+
     private @Nullable Request openRequest;
     private boolean checksumDiffered;
 
     /** {@code adopter} returns false for a record that it cannot verify. */
     NeighbourScan(
-            LeaderLog log,
-            Outbox outbox,
+            DomainState state,
+            StoreReader reader,
             BorderChannel channel,
             Predicate<BorderRecord> adopter,
             IntSupplier ownDepth,
             ScanProgress progress) {
         this.ownDepth = ownDepth;
-        this.log = log;
-        this.outbox = outbox;
+        this.state = state;
+        this.reader = reader;
+        this.log = reader.log();
         this.channel = channel;
         this.adopter = adopter;
         this.neighbourId = progress.getNeighbour();
@@ -145,12 +157,31 @@ final class NeighbourScan {
                                     .build());
             openRequest = request;
             // So the neighbour is at most two pages ahead of the durable progress.
-            log.runWhenAllDurable(() -> {
+            log.runWhenAllDurable(() -> runWhenStartIsKnown(() -> {
                 if (openRequest == request) {
-                    outbox.add(request);
+                    reader.scheduler().getOutbox().add(request);
                 }
-            });
+            }));
         }
+    }
+
+    private void runWhenStartIsKnown(Runnable action) {
+        if (start != null) {
+            action.run();
+            return;
+        }
+        ScanStart lossStart = state.getHeaderView().getRecovery().getScanStart();
+        String id = neighbourId;
+        // The search would read the whole index for a border without commits.
+        long decisionSeq =
+                state.getRecentAttemptRecords().listAttemptRecords(id).isEmpty() ? 0 : lossStart.getDecisionSeq();
+        reader.readHistory(history -> new BorderIndex(history.view(), id).findAnchor(decisionSeq), anchor -> {
+            start = ScanRequest.newBuilder()
+                    .setAnchorAttempt(anchor)
+                    .setAfterDepositId(lossStart.getDepositId())
+                    .build();
+            action.run();
+        });
     }
 
     /** Returns whether {@code page} answers the open request, which is then no longer repeated. */

@@ -73,10 +73,10 @@ record RecordAdopter(
                 ? null
                 : log.findAttemptRecord(record.getAttempt());
         return attemptRecord != null
-                && (record.getReleaseReceiptsCount() == 0 || (ReleaseStatuses.isCredited(attemptRecord)));
+                && (record.getReleaseReceiptsCount() == 0 || ReleaseStatuses.isCredited(attemptRecord));
     }
 
-    /** Returns whether {@code record} shows a release that 92ab653 has made without a receipt, and that this domain lacks. */
+    /** Returns whether {@code record} shows a release that format version 1 has stored without a receipt, and that this domain lacks. */
     boolean lacksUnsignedRelease(BorderRecord record, String neighbourId) {
         AttemptRecord stored = record.getReleaseTimesSCount() == 0 ? null : log.findAttemptRecord(record.getAttempt());
         // A termination or a replacement frees an allocation without this domain's receipt too.
@@ -96,19 +96,25 @@ record RecordAdopter(
      */
     @Nullable
     Obstacle adoptRecord(VerifiedRecord record, Set<String> unscannedNeighbours, boolean standsAlone) {
+        if (record.local().isOrigin() && !record.isReleased() && reservations.hasDepositedRelease(record.local())) {
+            return adoptFreedRecord(record, unscannedNeighbours, standsAlone);
+        }
         return adoptRecord(record, unscannedNeighbours, standsAlone, /* needsCapacity= */ !record.isReleased());
     }
 
-    /** As {@link #adoptRecord}, for an attempt whose {@code RELEASE} has arrived. Its allocation is freed in the same entry, and so need not fit. */
-    void adoptFreedRecord(VerifiedRecord record, Set<String> unscannedNeighbours, boolean standsAlone) {
+    /** As {@link #adoptRecord}, for an attempt whose release has begun. Its allocation is freed in the same entry, and so need not fit. */
+    @Nullable
+    Obstacle adoptFreedRecord(VerifiedRecord record, Set<String> unscannedNeighbours, boolean standsAlone) {
+        @Nullable Obstacle[] obstacle = {null};
         log.appendAtomically(() -> {
-            adoptRecord(record, unscannedNeighbours, standsAlone, /* needsCapacity= */ false);
+            obstacle[0] = adoptRecord(record, unscannedNeighbours, standsAlone, /* needsCapacity= */ false);
             AttemptRecord adopted = log.findAttemptRecord(record.local().key());
             if (adopted != null && adopted.hasHold() && !adopted.hasReleasedAtS() && !adopted.getAllocationFreed()) {
                 log.append(LogRecord.newBuilder()
                         .setFreedAttemptRecord(adopted.toBuilder().setAllocationFreed(true)));
             }
         });
+        return obstacle[0];
     }
 
     private @Nullable Obstacle adoptRecord(
@@ -313,7 +319,13 @@ record RecordAdopter(
         String conflict = null;
         for (String linkId : List.of(local.getIngress(), local.getEgress())) {
             if (state.getLinks().getCalendars().containsKey(linkId)) {
-                if (!neighbours.hasGivenAway(linkId)) {
+                if (neighbours.hasGivenAway(linkId)) {
+                    continue;
+                }
+                if (neighbours.hasOtherEnd(linkId, VerifiedRecord.getOtherEnd(local, linkId))) {
+                    conflict = "the ID " + linkId
+                            + " has been given to another link or site; repeat its removal, and add that one";
+                } else {
                     allocation.addLinks(linkId);
                 }
             } else if (conflict == null) {

@@ -132,6 +132,7 @@ public final class RollbackGuard implements SignalFilter {
         DepositAdopter deposits = new DepositAdopter(
                 state,
                 log,
+                reader,
                 configChanges,
                 records.sealer(),
                 origin.createDepositRebuilder(),

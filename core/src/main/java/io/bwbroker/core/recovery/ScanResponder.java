@@ -4,6 +4,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.Immutable;
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.ledger.BorderIndex;
 import io.bwbroker.core.model.ledger.Borders;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.Page;
@@ -25,13 +26,12 @@ import io.bwbroker.proto.ScanRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a recovering neighbour its deposits and every committed attempt of their border, one page at a time. The deferred records come first, so
+ * Sends a recovering neighbour the deposits and the records of their border that it may lack, one page at a time. The deferred records come first, so
  * that one which is adopted during the scan is not missed. The cursor stays here,
  * because it would reveal the traffic of other borders.
  */
@@ -48,11 +48,15 @@ public final class ScanResponder {
         boolean busy;
     }
 
+    /** Its fields follow the order of the scan: the deposits, the deferred records unless {@code deferredKey} is null, and the ledger. */
     @Immutable
-    private record Cursor(boolean inDeferredRecords, ByteString key, long afterDepositId) {
-        /** Follows all deposits. */
-        Cursor(boolean inDeferredRecords, ByteString key) {
-            this(inDeferredRecords, key, Long.MAX_VALUE);
+    private record Cursor(
+            long afterDepositId,
+            @Nullable ByteString deferredKey,
+            ByteString anchor,
+            BorderIndex.@Nullable Cursor ledgerCursor) {
+        Cursor withDeferredKey(@Nullable ByteString key) {
+            return new Cursor(Long.MAX_VALUE, key, anchor, null);
         }
     }
 
@@ -90,9 +94,10 @@ public final class ScanResponder {
                     ? scanRecords(
                             history, attemptRecord -> collector.test(records.createRecord(attemptRecord, neighbourId)))
                     : new Cursor(
-                            cursor.inDeferredRecords,
-                            cursor.key,
-                            page.getRecordsList().getLast().getDepositChunk().getId());
+                            page.getRecordsList().getLast().getDepositChunk().getId(),
+                            cursor.deferredKey,
+                            cursor.anchor,
+                            null);
             page.setLast(nextCursor == null)
                     .setChecksum(extendChecksum(previousPage.getChecksum(), page.getRecordsList()));
             return new PageResult(page.build(), nextCursor);
@@ -100,22 +105,22 @@ public final class ScanResponder {
 
         /** Visits records until {@code visitor} returns false. Returns null after the last record. */
         private @Nullable Cursor scanRecords(History history, Predicate<AttemptRecord> visitor) {
-            if (!cursor.inDeferredRecords) {
-                ByteString key = history.scanAttemptRecords(
-                        cursor.key, hold -> Borders.crossesBorder(hold, neighbourId), visitor);
-                return key == null ? null : new Cursor(false, key);
+            if (cursor.deferredKey == null) {
+                BorderIndex index = new BorderIndex(history.view(), neighbourId);
+                BorderIndex.Cursor next = index.scanRecords(
+                        cursor.ledgerCursor != null ? cursor.ledgerCursor : index.createCursor(cursor.anchor), visitor);
+                return next == null ? null : new Cursor(Long.MAX_VALUE, null, cursor.anchor, next);
             }
-            Page<DeferredRecord> rows = DeferredRecords.readPage(history, cursor.key);
+            Page<DeferredRecord> rows = DeferredRecords.readPage(history, cursor.deferredKey);
             for (DeferredRecord row : rows.rows()) {
                 AttemptRecord attemptRecord =
                         DeferredRecords.verifyRow(records, row).toAttemptRecord();
                 if (Borders.crossesBorder(attemptRecord.getHold(), neighbourId) && !visitor.test(attemptRecord)) {
-                    return new Cursor(
-                            true, StoreKeys.createSuccessorKey(Table.DEFERRED_RECORD.createKey(row.getKey())));
+                    return cursor.withDeferredKey(
+                            StoreKeys.createSuccessorKey(Table.DEFERRED_RECORD.createKey(row.getKey())));
                 }
             }
-            return new Cursor(
-                    rows.nextCursor() != null, Objects.requireNonNullElse(rows.nextCursor(), ByteString.EMPTY));
+            return cursor.withDeferredKey(rows.nextCursor());
         }
     }
 
@@ -172,9 +177,10 @@ public final class ScanResponder {
             PageResult result = new PageResult(
                     page.setStatus(createStatus(neighbourId)).build(),
                     new Cursor(
-                            state.getHeader().getRecovery().getDeferringNeighboursCount() > 0,
-                            ByteString.EMPTY,
-                            /* afterDepositId= */ 0));
+                            Math.max(0, request.getAfterDepositId()),
+                            state.getHeader().getRecovery().getDeferringNeighboursCount() > 0 ? ByteString.EMPTY : null,
+                            request.getAnchorAttempt(),
+                            /* ledgerCursor= */ null));
             // After the barrier the store has the outcome of every hold that the status does not count.
             reader.log().getOpenEntry().runWhenDurable(() -> finishPage(neighbourId, scan, result));
         } else if (cursor != null

@@ -30,6 +30,11 @@ record VerifiedRecord(
         List<ByteString> releaseReceipts,
         ReleaseReceipt ownRelease,
         @Nullable AttemptRecord depositedRelease) {
+    /** Returns the neighbour at the other end of the ingress or egress {@code linkId} of {@code local}, or the empty string for a site. */
+    static String getOtherEnd(LocalAttempt local, String linkId) {
+        return linkId.equals(local.getIngress()) ? local.getUpstreamDomain() : local.getDownstreamDomain();
+    }
+
     boolean isReleased() {
         return !releaseTimesS.isEmpty();
     }

@@ -11,6 +11,7 @@ import io.bwbroker.core.model.codec.ReceiptList;
 import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
@@ -98,6 +99,9 @@ record CommitHandler(
         if (decided != null && !decided.getGroupId().isEmpty()) {
             // A later leader cannot derive a group's decision from the holds of one member, so COMMIT waits for it.
             participation.holdEntry = participation.entry;
+            if (participation.local.isLast()) {
+                participation.entry.markLocalMember();
+            }
         }
         if (participation.local.getDomainCount() > 1) {
             clockGuard.recordAgreement();
@@ -128,7 +132,15 @@ record CommitHandler(
                 Signal.Type.COMMIT, Objects.requireNonNull(participation.downstreamOffers), participation.receipts);
         if (local.isOrigin()) {
             // Rule 8: once every hold is durable, a later leader of the origin reaches the same decision.
-            participation.holdEntry.runWhenDurable(() -> sender.sendDownstream(local, commit));
+            PendingEntry entry = participation.holdEntry;
+            entry.runWhenDurable(() -> {
+                if (entry == participation.entry && entry.hasLocalMember()) {
+                    // After a loss of data, the commit of this member would return without its sibling.
+                    log.runWhenDeposited(() -> sender.sendDownstream(local, commit));
+                } else {
+                    sender.sendDownstream(local, commit);
+                }
+            });
         } else {
             sender.sendDownstream(local, commit);
         }

@@ -109,7 +109,7 @@ public final class ReceiptSealer {
                 + MAX_GROUP_RECEIPT_BYTES;
     }
 
-    /** Returns false for the release receipt of a transit domain on afa51d9, which is shorter than any later one. */
+    /** Returns false for the release receipt that a transit domain has sealed in format version 2, which is shorter than any later one. */
     private static boolean hasVersion(ByteString sealed) {
         return sealed.size() >= HEADER_BYTES + TAG_BYTES && sealed.byteAt(0) == VERSION;
     }

@@ -2,6 +2,7 @@ package io.bwbroker.core.state;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.feed.DepositedRows;
 import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.Reservations;
@@ -9,13 +10,17 @@ import io.bwbroker.core.model.ledger.Projections;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Deposit;
+import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRecord;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.OutageEvents;
 import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.Reservation;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +30,10 @@ final class DepositCollector {
     private final Deposit.Builder content = Deposit.newBuilder();
     private final Map<ByteString, Reservation> reservationsByKey = new LinkedHashMap<>();
     private final Map<ByteString, FeedRecord.Builder> feedsByKey = new LinkedHashMap<>();
+
+    private final Map<List<String>, OutageEvents.Builder> outageEventsByReservation = new LinkedHashMap<>();
+    /** By customer and feed ID: the reservation that a record has written last. */
+    private final Map<List<String>, String> lastRequestIdsByFeed = new HashMap<>();
 
     DepositCollector(int entryFormatVersion) {
         isLegacy = entryFormatVersion <= LegacyDepositRows.FORMAT_VERSION;
@@ -45,6 +54,10 @@ final class DepositCollector {
             LegacyDepositRows.collectRows(record, content);
             return;
         }
+        if (record.getDecision().hasDecision()) {
+            content.addDecisions(record.getDecision().getDecision());
+        }
+        collectOutageEvents(record);
         if (depositsReservation(record)) {
             addReservation(record.getReservation());
         }
@@ -57,7 +70,8 @@ final class DepositCollector {
                     .computeIfAbsent(
                             StoreKeys.createFeedKey(feed.getCustomer(), feed.getFeedId()), _ -> FeedRecord.newBuilder())
                     .setFeed(feed)
-                    .addAllEvents(record.getFeed().getEventsList());
+                    .addAllEvents(Iterables.filter(
+                            record.getFeed().getEventsList(), event -> event.getType() == Event.Type.REVISED));
         }
     }
 
@@ -79,10 +93,17 @@ final class DepositCollector {
         }
     }
 
+    void collectAbort(LoggedHold hold) {
+        if (!isLegacy) {
+            content.addDecisions(hold.toHold().getDecision());
+        }
+    }
+
     /** Returns null if the entry deposits nothing. */
     @Nullable
     Deposit buildDeposit() {
         feedsByKey.values().forEach(content::addFeeds);
+        outageEventsByReservation.values().forEach(content::addOutageEvents);
         Deposit deposit = content.addAllReservations(
                         Iterables.transform(reservationsByKey.values(), DepositedRows::packReservation))
                 .build();
@@ -92,6 +113,44 @@ final class DepositCollector {
         return feedsByKey.isEmpty()
                 ? deposit
                 : deposit.toBuilder().setHasWholeFeeds(true).build();
+    }
+
+    private void collectOutageEvents(LogRecord record) {
+        Reservation reservation = record.getReservation();
+        if (Deposits.hasOutcome(reservation)) {
+            lastRequestIdsByFeed.put(
+                    List.of(reservation.getCustomer(), Reservations.getFeedId(reservation)),
+                    reservation.getRequestId());
+        }
+        if (record.getImpairment()) {
+            addOutageEvent(
+                    reservation.getCustomer(),
+                    reservation.getRequestId(),
+                    EventTable.createEvent(reservation, Event.Type.IMPAIRED).build());
+        }
+        String customer =
+                record.getFeed().hasFeed() ? record.getFeed().getFeed().getCustomer() : reservation.getCustomer();
+        for (Event event : record.getFeed().getEventsList()) {
+            if (event.getType() == Event.Type.IMPAIRED) {
+                addOutageEvent(customer, event.getRequestId(), event);
+            } else if (event.getType() == Event.Type.RESTORED) {
+                String requestId = lastRequestIdsByFeed.get(List.of(customer, event.getRequestId()));
+                if (requestId != null) {
+                    addOutageEvent(customer, requestId, event);
+                } else {
+                    content.addOutageEvents(
+                            OutageEvents.newBuilder().setCustomer(customer).addEvents(event));
+                }
+            }
+        }
+    }
+
+    private void addOutageEvent(String customer, String requestId, Event event) {
+        outageEventsByReservation
+                .computeIfAbsent(
+                        List.of(customer, requestId),
+                        _ -> OutageEvents.newBuilder().setCustomer(customer).setRequestId(requestId))
+                .addEvents(event);
     }
 
     private static boolean depositsReservation(LogRecord record) {

@@ -1,6 +1,7 @@
 package io.bwbroker.core.state;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
@@ -34,9 +35,9 @@ final class DepositTable {
 
     /** Applies {@code record} and returns true if it only stores a chunk or a returned row. Its loss is no loss of this domain's data. */
     boolean applyRecord(LogRecord record, Transaction transaction) {
+        record.getEventRowsList().forEach(row -> putRow(row, transaction));
         if (record.hasDepositedRow()) {
-            DepositedRow row = record.getDepositedRow();
-            transaction.putFinal(Table.DEPOSITED_ROW.createKey(row.getKey()), row);
+            putRow(record.getDepositedRow(), transaction);
         } else if (record.hasDepositChunk()) {
             putChunk(
                     record.getDepositChunk().getNeighbour(),
@@ -59,6 +60,10 @@ final class DepositTable {
 
     void collectCommit(Hold hold, @Nullable Reservation decided, Transaction transaction) {
         getCollector(transaction).collectCommit(hold, decided);
+    }
+
+    void collectAbort(LoggedHold hold, Transaction transaction) {
+        getCollector(transaction).collectAbort(hold);
     }
 
     /** Stores the deposit of the entry, if it has one. */
@@ -90,6 +95,10 @@ final class DepositTable {
                     .build());
         }
         return chunks;
+    }
+
+    private static void putRow(DepositedRow row, Transaction transaction) {
+        transaction.putFinal(Table.DEPOSITED_ROW.createKey(row.getKey()), row);
     }
 
     private void putChunk(String neighbourId, DepositChunk chunk, Transaction transaction) {

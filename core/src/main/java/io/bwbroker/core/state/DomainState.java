@@ -61,7 +61,7 @@ public final class DomainState {
                 openReservations,
                 events,
                 deposits,
-                new RecoveryApplier(header, loads.links));
+                new RecoveryApplier(header, loads.links, loads.holds));
         this.store = store;
 
         DomainConfig storedConfig = store.get(Table.CONFIG.getFirstKey(), DomainConfig.parser());
@@ -194,6 +194,9 @@ public final class DomainState {
     /** Called after the last record of an entry. */
     void writeHeader(Transaction transaction) {
         deposits.finishEntry(transaction);
+        if (header.getFirstIndexedSeq() == 0) {
+            header.setFirstIndexedSeq(header.getDecisionCount() + 1);
+        }
 
         transaction.put(
                 Table.HEADER.getFirstKey(),

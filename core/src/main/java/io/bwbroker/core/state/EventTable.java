@@ -66,21 +66,25 @@ public final class EventTable {
             Reservation reservation, boolean impaired, StateHeader.Builder header, Transaction transaction) {
         Event.Type type = impaired ? Event.Type.IMPAIRED : getType(reservation);
         if (transaction.getTimeMs() != 0 && type != Event.Type.TYPE_UNSPECIFIED) {
-            Event.Builder event = Event.newBuilder()
-                    .setType(type)
-                    .setRequestId(reservation.getRequestId())
-                    .setFeedId(reservation.getFeedId());
-            if (impaired) {
-                Disruptions.setCause(event, reservation.getDisruptionsList().getLast());
-            } else if (type == Event.Type.TERMINATED) {
-                reservation.getDisruptionsList().stream()
-                        .filter(Disruptions::isTermination)
-                        .forEach(termination -> Disruptions.setCause(event, termination));
-            } else if (reservation.getRequest().getReroute() && reservation.getPhase() != Reservation.Phase.RELEASED) {
-                event.setCause("reroute");
-            }
-            addCustomerEvent(reservation.getCustomer(), event, header, transaction);
+            addCustomerEvent(reservation.getCustomer(), createEvent(reservation, type), header, transaction);
         }
+    }
+
+    static Event.Builder createEvent(Reservation reservation, Event.Type type) {
+        Event.Builder event = Event.newBuilder()
+                .setType(type)
+                .setRequestId(reservation.getRequestId())
+                .setFeedId(reservation.getFeedId());
+        if (type == Event.Type.IMPAIRED) {
+            Disruptions.setCause(event, reservation.getDisruptionsList().getLast());
+        } else if (type == Event.Type.TERMINATED) {
+            reservation.getDisruptionsList().stream()
+                    .filter(Disruptions::isTermination)
+                    .forEach(termination -> Disruptions.setCause(event, termination));
+        } else if (reservation.getRequest().getReroute() && reservation.getPhase() != Reservation.Phase.RELEASED) {
+            event.setCause("reroute");
+        }
+        return event;
     }
 
     /** Gives {@code content} its seq and time. */

@@ -26,6 +26,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ public final class LeaderLog {
     private final EntryEncoder encoder = new EntryEncoder();
     private final Deque<PendingEntry> unproposedEntries = new ArrayDeque<>();
     private final Deque<PendingEntry> proposedEntries = new ArrayDeque<>();
+    private Consumer<Runnable> depositBarrier = Runnable::run;
     private long backlogBytes;
     private long recordCount;
     private long appendedBytes;
@@ -156,6 +158,16 @@ public final class LeaderLog {
 
     public @Nullable Group findGroup(ByteString groupKey) {
         return find(groupKey, Group.parser());
+    }
+
+    /** {@code barrier} runs an action once the witnesses have the deposits of all durable entries. */
+    public void setDepositBarrier(Consumer<Runnable> barrier) {
+        depositBarrier = barrier;
+    }
+
+    /** Runs {@code action} once the witnesses have the deposits of all durable entries. */
+    public void runWhenDeposited(Runnable action) {
+        depositBarrier.accept(action);
     }
 
     /** Runs {@code action} once every record appended so far is durable. It proves no leadership. */

@@ -37,6 +37,7 @@ public final class PendingEntry implements Transaction {
     private int sizeBytes;
     private boolean awaited;
     private boolean durable;
+    private boolean decidesLocalMember;
 
     /** {@code pendingRows} makes the rows that handlers look up readable until they reach the store. */
     PendingEntry(Map<ByteString, MessageLite> pendingRows, AttemptRecordFinder attemptRecords, long timeMs) {
@@ -53,6 +54,15 @@ public final class PendingEntry implements Transaction {
     /** Asks for prompt replication. An entry that nobody awaits waits briefly for one that is. */
     public void markAwaited() {
         awaited = true;
+    }
+
+    /** The entry decides a member of a group that crosses no border, and that only its deposit could therefore return. */
+    public void markLocalMember() {
+        decidesLocalMember = true;
+    }
+
+    public boolean hasLocalMember() {
+        return decidesLocalMember;
     }
 
     /** Runs {@code action} once the entry is durable, at once if it is, and never if leadership is lost first. */

@@ -1,10 +1,12 @@
 package io.bwbroker.core.state;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
 import io.bwbroker.core.config.ConfigEditor;
 import io.bwbroker.core.model.codec.LoggedCommit;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.codec.LoggedRecord;
+import io.bwbroker.core.model.ledger.BorderIndex;
 import io.bwbroker.core.model.ledger.LedgerChange;
 import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.core.model.store.StoreKeys;
@@ -22,9 +24,11 @@ import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRecord;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.OutageEvents;
 import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.StateHeader;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** The effect of each kind of log record. It is the same on the leader and on followers, and reads nothing from the store. */
@@ -82,7 +86,7 @@ record RecordApplier(
         switch (record.getRecordCase()) {
             case HOLD -> applyHold(LoggedHold.fromMessage(record.getHold()), transaction);
             case COMMIT -> applyCommit(LoggedCommit.fromMessage(record.getCommit()), transaction);
-            case ABORT_HOLD -> loads.resolveHold(record.getAbortHold(), Transition.ABORT, transaction);
+            case ABORT_HOLD -> applyAbort(record.getAbortHold(), transaction);
             case DECISION -> applyDecision(record.getDecision(), transaction);
             case RELEASE -> applyRelease(record.getRelease(), transaction);
             case FREED_ATTEMPT_RECORD -> applyFreedAttemptRecord(record.getFreedAttemptRecord(), transaction);
@@ -142,6 +146,11 @@ record RecordApplier(
                             false,
                             header,
                             transaction));
+        }
+        for (OutageEvents lost : record.getUnreportedEventsList()) {
+            lost.getEventsList()
+                    .forEach(event ->
+                            events.addCustomerEvent(lost.getCustomer(), event.toBuilder(), header, transaction));
         }
         if (record.getConfirmation()) {
             record.getRelatedReservationsList().stream()
@@ -203,6 +212,10 @@ record RecordApplier(
         return hold;
     }
 
+    private void applyAbort(long holdSeq, Transaction transaction) {
+        deposits.collectAbort(loads.resolveHold(holdSeq, Transition.ABORT, transaction), transaction);
+    }
+
     private void applyCompletion(ByteString reservationKey, Transaction transaction) {
         events.addReservationEvent(openReservations.complete(reservationKey, transaction), false, header, transaction);
     }
@@ -231,7 +244,7 @@ record RecordApplier(
 
     private void applyDecision(DecisionRecord record, Transaction transaction) {
         if (record.hasAbortedHoldSeq()) {
-            loads.resolveHold(record.getAbortedHoldSeq(), Transition.ABORT, transaction);
+            applyAbort(record.getAbortedHoldSeq(), transaction);
         }
         if (record.hasDecision()) {
             ledger.appendDecision(record.getDecision(), transaction);
@@ -255,14 +268,14 @@ record RecordApplier(
         } else {
             transaction.insert(Table.PENDING_CREDIT.createKey(hold.getDecision().getSeq()), hold);
         }
-        transaction.put(Table.ATTEMPT_RECORD.createKey(hold.getAttempt()), release.getAttemptRecord());
+        putAttemptRecord(release.getAttemptRecord(), transaction);
     }
 
     private void applyFreedAttemptRecord(AttemptRecord attemptRecord, Transaction transaction) {
         loads.overlaps.onAllocationFreed(
                 attemptRecord.getHold().getDecision().getSeq(), /* released= */ false, transaction);
         freeAllocation(attemptRecord.getHold(), transaction);
-        transaction.put(Table.ATTEMPT_RECORD.createKey(attemptRecord.getHold().getAttempt()), attemptRecord);
+        putAttemptRecord(attemptRecord, transaction);
     }
 
     private void freeAllocation(Hold hold, Transaction transaction) {
@@ -291,7 +304,7 @@ record RecordApplier(
 
     private void applyLateReceipts(AttemptRecord attemptRecord, Transaction transaction) {
         recentAttemptRecords.addRelease(attemptRecord, transaction);
-        transaction.put(Table.ATTEMPT_RECORD.createKey(attemptRecord.getHold().getAttempt()), attemptRecord);
+        putAttemptRecord(attemptRecord, transaction);
     }
 
     private void applyUpdatedAttemptRecord(AttemptRecord attemptRecord, Transaction transaction) {
@@ -301,14 +314,14 @@ record RecordApplier(
                     Table.PRESUMED_RELEASE.createKey(hold.getDecision().getSeq()));
             recentAttemptRecords.addCredit(attemptRecord, transaction);
         }
-        transaction.put(Table.ATTEMPT_RECORD.createKey(hold.getAttempt()), attemptRecord);
+        putAttemptRecord(attemptRecord, transaction);
     }
 
     private void applyCredit(ReleaseRecord release, Transaction transaction) {
         Hold hold = release.getAttemptRecord().getHold();
         appendCredit(release, transaction);
         transaction.delete(Table.PENDING_CREDIT.createKey(hold.getDecision().getSeq()));
-        transaction.put(Table.ATTEMPT_RECORD.createKey(hold.getAttempt()), release.getAttemptRecord());
+        putAttemptRecord(release.getAttemptRecord(), transaction);
     }
 
     private void appendCredit(ReleaseRecord release, Transaction transaction) {
@@ -326,7 +339,18 @@ record RecordApplier(
         if (ReleaseStatuses.isPresumed(record.getAttemptRecord())) {
             transaction.put(Table.PRESUMED_RELEASE.createKey(hold.getDecision().getSeq()), hold);
         }
-        transaction.put(Table.ATTEMPT_RECORD.createKey(hold.getAttempt()), record.getAttemptRecord());
+        putAttemptRecord(record.getAttemptRecord(), transaction);
+    }
+
+    private void putAttemptRecord(AttemptRecord changed, Transaction transaction) {
+        Hold hold = changed.getHold();
+        transaction.put(Table.ATTEMPT_RECORD.createKey(hold.getAttempt()), changed);
+        BytesValue change = BorderIndex.createChange(header.getDecisionCount(), hold);
+        for (String neighbourId : List.of(hold.getUpstreamDomain(), hold.getDownstreamDomain())) {
+            if (!neighbourId.isEmpty()) {
+                transaction.putFinal(BorderIndex.createChangeKey(neighbourId, change.getValue()), change);
+            }
+        }
     }
 
     private void applyBootstrap(BootstrapRecord bootstrap, Transaction transaction) {

@@ -1,5 +1,6 @@
 package io.bwbroker.core.state;
 
+import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.DeferredRecord;
@@ -7,10 +8,11 @@ import io.bwbroker.proto.DepositTrim;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.RecoveryChange;
 import io.bwbroker.proto.RecoveryState;
+import io.bwbroker.proto.ScanStart;
 import io.bwbroker.proto.StateHeader;
 
 /** The effect of the log records that detect a loss of data and track the recovery from it. */
-record RecoveryApplier(StateHeader.Builder header, LinkTable links) {
+record RecoveryApplier(StateHeader.Builder header, LinkTable links, HoldTable holds) {
     /**
      * Advances the position that the neighbours keep, for a record whose loss matters. Replicas may replay the entries before the first
      * epoch from different checkpoints, and an entry without a time is that of a restore, so neither counts.
@@ -30,7 +32,14 @@ record RecoveryApplier(StateHeader.Builder header, LinkTable links) {
                 header.setEpoch(record.getEpochs().getStartsList().getLast().getEpoch());
                 transaction.put(Table.EPOCHS.getFirstKey(), record.getEpochs());
             }
-            case VERIFIED_TERM -> header.setVerifiedTerm(record.getVerifiedTerm());
+            case VERIFIED_TERM -> {
+                header.setVerifiedTerm(record.getVerifiedTerm());
+                if (record.getVerifiedTerm() == 0) {
+                    header.setUnverifiedStart(getIntactEnd());
+                } else {
+                    header.clearUnverifiedStart();
+                }
+            }
             case SEQ_FLOOR_MS ->
                 header.setEventSeqFloor(
                         Math.max(header.getEventSeqFloor(), record.getSeqFloorMs() * EventTable.SEQS_PER_MS));
@@ -59,6 +68,18 @@ record RecoveryApplier(StateHeader.Builder header, LinkTable links) {
         transaction.put(Table.DEPOSIT_WINDOW.createKey(trim.getNeighbourBytes()), trim.getWindow());
     }
 
+    /** Returns where a loss of everything that follows the present state would begin. */
+    private ScanStart getIntactEnd() {
+        return header.hasUnverifiedStart()
+                ? header.getUnverifiedStart()
+                : ScanStart.newBuilder()
+                        .setDecisionSeq(holds.getLoggedHolds().stream()
+                                .mapToLong(LoggedHold::getSeq)
+                                .reduce(header.getDecisionCount() + 1, Math::min))
+                        .setDepositId(header.getLastDepositId())
+                        .build();
+    }
+
     private void applyDeferredRecord(DeferredRecord row, Transaction transaction) {
         if (row.hasRecord()) {
             transaction.put(Table.DEFERRED_RECORD.createKey(row.getKey()), row);
@@ -74,7 +95,8 @@ record RecoveryApplier(StateHeader.Builder header, LinkTable links) {
         }
         if (change.getIsRestore()) {
             header.setRecovery(
-                    RecoveryStates.createSuspended(previous, change.getState().getAwaitsOperator(), 0));
+                    RecoveryStates.createSuspended(previous, change.getState().getAwaitsOperator(), 0)
+                            .setScanStart(RecoveryStates.combineScanStarts(header, getIntactEnd())));
         } else if (change.hasState()) {
             header.setRecovery(change.getState());
         } else {

@@ -1,6 +1,8 @@
 package io.bwbroker.core.state;
 
 import io.bwbroker.proto.RecoveryState;
+import io.bwbroker.proto.ScanStart;
+import io.bwbroker.proto.StateHeaderOrBuilder;
 import java.util.List;
 
 /** Operations on {@code RecoveryState}. */
@@ -22,6 +24,15 @@ public final class RecoveryStates {
                 .setSuspended(true)
                 .setAwaitsOperator(awaitsOperator || version > 0)
                 .setLostConfigVersion(version);
+    }
+
+    /** Returns the start of the scans for a loss from {@code lossStart} on. They also finish a recovery that is active in {@code header}. */
+    public static ScanStart combineScanStarts(StateHeaderOrBuilder header, ScanStart lossStart) {
+        ScanStart previous = header.hasRecovery() ? header.getRecovery().getScanStart() : lossStart;
+        return ScanStart.newBuilder()
+                .setDecisionSeq(Math.min(previous.getDecisionSeq(), lossStart.getDecisionSeq()))
+                .setDepositId(Math.min(previous.getDepositId(), lossStart.getDepositId()))
+                .build();
     }
 
     /** Returns the neighbours that only the lost configuration has. The operator gives them up by a forced resume. */

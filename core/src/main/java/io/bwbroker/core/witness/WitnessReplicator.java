@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 public final class WitnessReplicator implements DepositProgress {
     private record Waiter(long recordCount, Runnable action) {}
 
+    private record DepositWaiter(long depositId, Runnable action) {}
+
     private final class SessionSource implements WitnessSession.Source {
         @Override
         public long getDurableId() {
@@ -75,6 +77,7 @@ public final class WitnessReplicator implements DepositProgress {
     private final Scheduler.PeriodicCheck timeoutCheck;
     private final Map<String, WitnessSession> sessionsByWitness = new TreeMap<>();
     private final Deque<Waiter> positionWaiters = new ArrayDeque<>();
+    private final Deque<DepositWaiter> depositWaiters = new ArrayDeque<>();
     private final List<Runnable> listeners = new ArrayList<>();
 
     private Position position = new Position(ByteString.EMPTY, 0, false);
@@ -100,6 +103,17 @@ public final class WitnessReplicator implements DepositProgress {
         this.table = table;
         this.positionSigner = positionSigner;
         timeoutCheck = reader.scheduler().createPeriodicCheck(this::checkTimeouts);
+        listeners.add(this::advanceDepositWaiters);
+        reader.log().setDepositBarrier(action -> {
+            depositWaiters.add(new DepositWaiter(getLastId(), action));
+            advanceDepositWaiters();
+        });
+    }
+
+    private void advanceDepositWaiters() {
+        while (!depositWaiters.isEmpty() && !isAwaited(depositWaiters.getFirst().depositId)) {
+            depositWaiters.removeFirst().action.run();
+        }
     }
 
     @Override

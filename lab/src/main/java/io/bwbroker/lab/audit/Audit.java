@@ -29,6 +29,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -66,6 +67,7 @@ public final class Audit {
     private final LongAdder chargeCount = new LongAdder();
     private final LongAdder creditCount = new LongAdder();
     private final LongAdder lostDecisionCount = new LongAdder();
+    private final LongAccumulator firstLostDecisionS = new LongAccumulator(Math::min, Long.MAX_VALUE);
 
     Audit(Map<String, ? extends DomainRecords> domains, Duration holdTimeout) {
         this.domains = new TreeMap<>(domains);
@@ -135,6 +137,7 @@ public final class Audit {
                 chargeCount.sum(),
                 creditCount.sum(),
                 lostDecisionCount.sum(),
+                firstLostDecisionS.get(),
                 unlistedIds.size(),
                 answerCount,
                 (System.nanoTime() - startNanos) / 1e9,
@@ -300,9 +303,12 @@ public final class Audit {
                 continue;
             }
             OriginRecord before = findFirstRead(subject.reservationId);
-            if (subject.lacksRefusalDecision(before) && history.mayHaveLostRecordsOf(before.createdAtS())) {
+            if (subject.lacksRefusalDecision(before)
+                    && !id.equals(ReservationIds.getOrigin(subject.reservationId))
+                    && history.mayHaveLostRecordsOf(before.createdAtS())) {
                 subject.decisionLost = true;
                 lostDecisionCount.increment();
+                firstLostDecisionS.accumulate(before.createdAtS());
             }
             subject.priceChecked = before.outcome().confirmed();
             if (before.progress() == Progress.PENDING

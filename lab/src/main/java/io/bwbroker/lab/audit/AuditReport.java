@@ -1,5 +1,6 @@
 package io.bwbroker.lab.audit;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.lab.audit.Violation.Promise;
@@ -13,6 +14,7 @@ import java.util.Map;
  *
  * @param pendingCount reservations without a final outcome at their origin, whose records may be incomplete
  * @param lostDecisionCount refusals whose decision a domain has lost in a restore or a rollback
+ * @param firstLostDecisionS the arrival time of the first of those requests, or {@code Long.MAX_VALUE}
  * @param unlistedCount reservations whose customer has no token any more or whose origin is omitted; their records are compared only with each other
  * @param historyAnswerCount the responses checked; 0 without a history
  * @param violations examples of each broken promise; {@code violationCounts} has the totals
@@ -27,6 +29,7 @@ public record AuditReport(
         long chargeCount,
         long creditCount,
         long lostDecisionCount,
+        @JsonIgnore long firstLostDecisionS,
         long unlistedCount,
         long historyAnswerCount,
         double elapsedS,

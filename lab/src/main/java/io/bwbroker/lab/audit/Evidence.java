@@ -28,7 +28,7 @@ final class Evidence {
     boolean refused;
     /** The reservation was confirmed before the audit read the terms. */
     boolean priceChecked;
-    /** The refusal preceded the end of a recovery, which returns no decision without a charge. */
+    /** The refusal preceded the end of a recovery. Outside the origin, no answer waits for the deposit of its decision. */
     boolean decisionLost;
 
     private int allocationCount;

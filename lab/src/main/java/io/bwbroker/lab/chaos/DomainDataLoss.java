@@ -46,6 +46,7 @@ final class DomainDataLoss {
         Path backupFile = run.cluster.getDirectory().path().resolve("chaos.backup");
         runCarrierCommand("backup", backupFile.toString());
         run.awaitConfirmations(domain, LOST_FEED_COUNT);
+        run.recordDataLoss();
         run.faults.killNodes(nodes);
         runCarrierCommand("restore", backupFile.toString(), "--replace-data");
         resumeDomain();
@@ -60,6 +61,7 @@ final class DomainDataLoss {
         }
         run.healFaults();
         run.awaitConfirmations(domain, LOST_FEED_COUNT);
+        run.recordDataLoss();
         run.faults.killNodes(nodes);
         for (DataDirectory disk : disks) {
             disk.restoreCopy();

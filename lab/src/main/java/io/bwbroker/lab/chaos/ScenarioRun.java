@@ -55,6 +55,7 @@ final class ScenarioRun implements AutoCloseable {
     private final List<LoadClient> clients = new ArrayList<>();
     private final Map<String, Object> figures = new LinkedHashMap<>();
     private final List<String> problems = new ArrayList<>();
+    private long undepositedSinceS = Long.MAX_VALUE;
     private @Nullable BackgroundLoad load;
     /** The seconds of the load whose requests a timed fault can delay, and its end cannot. */
     private @Nullable Range<Integer> faultSeconds;
@@ -272,6 +273,11 @@ final class ScenarioRun implements AutoCloseable {
         return problems;
     }
 
+    /** A domain is about to lose its data. No answer waits for the deposit of a transit domain's decision, so it may lose those in flight. */
+    void recordDataLoss() {
+        undepositedSinceS = Instant.now().getEpochSecond() - 1;
+    }
+
     /** Ends the history and audits it. Requests that their client abandoned must be decided by then, too. */
     AuditReport auditHistory() throws InterruptedException {
         closeClients();
@@ -285,7 +291,9 @@ final class ScenarioRun implements AutoCloseable {
                 && report.pendingCount() > 0
                 && Polling.measureElapsedMs(startNanos) < HOLD_TIMEOUT.toMillis());
         addFigure("audited_answers", report.historyAnswerCount());
-        // A scenario that restores or rolls back a whole domain loses decisions, which is the known issue recovery-40.
+        requireCondition(
+                report.lostDecisionCount() == 0 || report.firstLostDecisionS() >= undepositedSinceS,
+                report.lostDecisionCount() + " refusals have lost their decision");
         requireCondition(report.violationCounts().isEmpty(), "the audit found violations: " + report.violationCounts());
         requireCondition(report.pendingCount() == 0, report.pendingCount() + " reservations are still pending");
         return report;

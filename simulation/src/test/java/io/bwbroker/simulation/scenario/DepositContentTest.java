@@ -5,17 +5,27 @@ import static io.bwbroker.simulation.scenario.FeedScenario.START_S;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.DepositChunk;
+import io.bwbroker.proto.Event;
 import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.GroupStatus;
+import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
 import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
+import io.bwbroker.simulation.federation.FederationSpec;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the deposits of an origin contain, and their size. */
@@ -52,7 +62,7 @@ class DepositContentTest {
     @ValueSource(strings = {"a", "b"})
     void feedKeepsTheFixedPathOfItsTerminatedPrimary(String lateNeighbourId) {
         Snapshot backup = scenario.createSnapshot("d0");
-        Path fixedPath = Path.newBuilder().addLinks("b").addLinks("bz").build();
+        Path fixedPath = createPath("b");
         deposits.reserve("feed", createRequest("z", 1_000).setPath(fixedPath));
         deposits.reserve("spare", createRequest("z", 1_000).setDiverseFrom("feed"));
         String reservationId = CheckedClient.getReservationId("d0", "feed");
@@ -85,6 +95,136 @@ class DepositContentTest {
                 .containsExactlyInAnyOrderElementsOf(expected.feed().getRequestIdsList())
                 .contains("feed:move");
         assertThat(actual.getNetMicros()).isEqualTo(expected.getNetMicros());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"d0", "a", "z"})
+    void decisionsWithoutAChargeReturnOnce(String domainId) {
+        scenario.changeConfig(
+                "z",
+                ConfigChange.newBuilder()
+                        .setSetCapacity(FederationSpec.createCapacity(FederationSpec.getDestination("z"), 15_000)));
+        Snapshot emptyBackup = scenario.createSnapshot(domainId);
+        scenario.dropSignals("a", "z", Signal.Type.HOLD);
+        scenario.checker.reserve(
+                "d0", "held", createRequest("z", 1_000).setPath(createPath("a")).build());
+        Snapshot backupWithHold = scenario.createSnapshot(domainId);
+        scenario.runForMs(20_000);
+        scenario.deliverAllSignals();
+        deposits.reserve("large", createRequest("z", 30_000));
+        deposits.reserve("fills", createRequest("z", 15_000).setPath(createPath("a")));
+        deposits.reserve("refused", createRequest("z", 15_000).setPath(createPath("a")));
+        deposits.reserve("last", createRequest("z", 1_000).setPath(createPath("a")));
+        scenario.runForMs(2_000);
+        List<Decision> expected = listUnchargedDecisions(domainId);
+        assertThat(expected).isNotEmpty();
+
+        for (Snapshot backup : List.of(backupWithHold, emptyBackup, backupWithHold)) {
+            deposits.restoreDomain(domainId, backup);
+            scenario.runForMs(15_000);
+
+            assertThat(listUnchargedDecisions(domainId)).containsExactlyInAnyOrderElementsOf(expected);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void eventsOfAnOutageReturnInTheirOrder(boolean backupHasFeed, boolean releasesFeed) {
+        Snapshot backup = scenario.createSnapshot("d0");
+        String linkId = deposits.reserve("feed", createRequest("z", 1_000).setReroutePercent(1_000))
+                .getValue()
+                .getPath(0);
+        if (backupHasFeed) {
+            backup = scenario.createSnapshot("d0");
+        }
+        declareOutage(linkId);
+        if (releasesFeed) {
+            deposits.releaseFeed("feed").getValue();
+        }
+        List<String> expected = listEvents();
+        assertThat(expected)
+                .anyMatch(event -> event.startsWith("IMPAIRED"))
+                .anyMatch(event -> event.startsWith("RESTORED"));
+
+        deposits.restoreDomain("d0", backup);
+        scenario.runForMs(10_000);
+
+        assertThat(listEvents()).containsExactlyElementsOf(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void eventsOfAWithdrawnOutageReturnOnce(boolean releasesFeed) {
+        Snapshot backup = scenario.createSnapshot("d0");
+        deposits.reserve("feed", createRequest("z", 1_000).setPath(createPath("a")));
+        declareOutage("a");
+        deposits.<Boolean>callBroker("a", (broker, callback) -> broker.withdrawOutage("operator", "cut", callback));
+        scenario.runForMs(3_000);
+        if (releasesFeed) {
+            deposits.releaseFeed("feed").getValue();
+        }
+        List<String> expected = listEvents();
+
+        deposits.restoreDomain("d0", backup);
+        scenario.runForMs(10_000);
+
+        assertThat(listEvents()).containsExactlyElementsOf(expected).anyMatch(event -> event.startsWith("RESTORED"));
+    }
+
+    @Test
+    void groupCommitsNoMemberBeforeItsLocalMemberIsDeposited() {
+        Snapshot backup = scenario.createSnapshot("d0");
+        deposits.dropDepositsTo("a", "b");
+        Map<String, ReservationRequest> members = Map.of(
+                "local",
+                createRequest("d0", 1_000).build(),
+                "remote",
+                createRequest("z", 1_000).build());
+        scenario.checker.<GroupStatus>callLeader(
+                "d0",
+                (node, callback) ->
+                        node.getBroker().reserveGroup(CheckedClient.CUSTOMER, "group", members, Map.of(), callback));
+        scenario.runForMs(200);
+        scenario.restore("d0", backup);
+        deposits.dropDepositsTo();
+
+        scenario.startAndResume("d0");
+
+        assertThat(scenario.getCounts("d0").getChargeCount()).isZero();
+        scenario.finish();
+    }
+
+    private void declareOutage(String linkId) {
+        Outage outage = Outage.newBuilder()
+                .setId("cut")
+                .setLink(linkId)
+                .setStartS(START_S)
+                .setEndS(START_S + 3_600)
+                .build();
+        deposits.<Outage>callBroker(linkId, (broker, callback) -> broker.putOutage("operator", outage, callback));
+        scenario.runForMs(3_000);
+    }
+
+    private List<String> listEvents() {
+        return deposits.getHistory("d0").listEvents(CheckedClient.CUSTOMER, 0, 100).stream()
+                .filter(event -> event.getType() != Event.Type.REFUSED)
+                .map(event -> String.join(
+                        " ", event.getType().name(), event.getRequestId(), event.getCause(), event.getLink()))
+                .toList();
+    }
+
+    private List<Decision> listUnchargedDecisions(String domainId) {
+        List<Decision> decisions = new ArrayList<>();
+        deposits.getHistory(domainId)
+                .scanDecisions(
+                        0,
+                        decision -> decision.getReservationId().endsWith("/fills")
+                                || decisions.add(decision.toBuilder().clearSeq().build()));
+        return decisions;
+    }
+
+    private static Path createPath(String carrierId) {
+        return Path.newBuilder().addLinks(carrierId).addLinks(carrierId + "z").build();
     }
 
     private void restoreOrigin(Snapshot backup, String lateNeighbourId) {

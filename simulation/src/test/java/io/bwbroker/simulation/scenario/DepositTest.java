@@ -12,6 +12,8 @@ import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.config.DescriptorSerials;
 import io.bwbroker.core.model.feed.Deposits;
+import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DepositChunk;
@@ -911,15 +913,19 @@ class DepositTest {
         assertThat(chain.getReservation("again").getPhase()).isEqualTo(Phase.CONFIRMED);
     }
 
-    /** The known issue recovery-48: "feed" must return as released. The site has capacity for only one of the two reservations. */
-    @Test
-    void expectedFailureOriginThatHasLostItsPendingReleaseKeepsTheConflict() {
+    /** The site has capacity for only one of the two reservations. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void originKeepsItsPendingReleaseAndTheReservationThatHasTakenItsCapacity(boolean backupHasFeed) {
         WriteOffScenario chain = new WriteOffScenario();
         chain.base.changeConfig(
                 "d0", ConfigChange.newBuilder().setAddSite(FederationSpec.createCapacity("stadium", 5_000)));
         Snapshot backup = chain.base.createSnapshot("d0");
         ReservationRequest.Builder request = chain.createRequest(600).setSource("stadium");
         chain.reserve("feed", request);
+        if (backupHasFeed) {
+            backup = chain.base.createSnapshot("d0");
+        }
         chain.base.stop("d1");
         chain.startRelease("feed");
         assertThat(chain.reserve("again", request.setPath(WriteOffScenario.BYPASS_PATH))
@@ -931,12 +937,14 @@ class DepositTest {
         chain.base.start("d1");
         chain.base.runForMs(20_000);
 
-        assertUnavailable(chain.base.await(chain.startRelease("feed")));
         RecoveryReport report = chain.base.getRecovery("d0");
-        assertThat(report.conflicts())
-                .singleElement()
-                .matches(conflict -> conflict.reservationId().endsWith("/feed"));
-        assertThat(report.blockedLinks()).contains("stadium");
+        assertThat(report.state()).isEqualTo(RecoveryReport.State.SERVING);
+        assertThat(report.conflicts()).isEmpty();
+        assertThat(report.blockedLinks()).isEmpty();
+        assertThat(new History(chain.base.federation.getDomain("d0").getLeader().getDiskStore())
+                        .listRows(StoreKeys.Table.RESERVATION, Reservation.parser()))
+                .extracting(row -> row.getRequestId() + " " + row.getPhase())
+                .containsExactly("again CONFIRMED", "feed RELEASED");
     }
 
     @Test

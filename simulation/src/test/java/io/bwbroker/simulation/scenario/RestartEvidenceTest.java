@@ -14,6 +14,7 @@ import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Link;
+import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
@@ -476,6 +477,45 @@ class RestartEvidenceTest {
         scenario.startAndResume("d1");
 
         assertThat(reserve("d0", "first", "d1", 8_000).getValue()).isEqualTo(confirmed);
+    }
+
+    /** The link x of d1 leads to d0 in the backup, and to d2 afterwards. */
+    @Test
+    void recoveredReservationWaitsForTheLinkThatHasTakenTheIdOfAnother() {
+        Link.Builder link = Link.newBuilder().setId("x").setA("d1").setB("d0");
+        AddLink.Builder addition = AddLink.newBuilder().setLink(link).setCapacityMbps(10_000);
+        scenario.changeConfig("d1", ConfigChange.newBuilder().setAddLink(addition));
+        Snapshot backup = scenario.createSnapshot("d1");
+        Runnable replaceLink = () -> {
+            scenario.changeConfig("d1", ConfigChange.newBuilder().setRemoveLink("x"));
+            scenario.changeConfig("d1", ConfigChange.newBuilder().setAddLink(addition.setLink(link.setB("d2"))));
+        };
+        replaceLink.run();
+        scenario.changeConfig("d2", createImport("d1"));
+        ReservationRequest request = Scenario.createRequest("d1", "d2", 6_000).toBuilder()
+                .setPath(Path.newBuilder().addLinks("x"))
+                .build();
+        Reservation confirmed =
+                scenario.await(scenario.checker.reserve("d1", "first", request)).getValue();
+        scenario.runForMs(1_500);
+        scenario.restore("d1", backup);
+        scenario.start("d1");
+        scenario.runForMs(5_000);
+        assertThat(scenario.getRecovery("d1").conflicts())
+                .singleElement()
+                .matches(conflict -> conflict.detail().contains("the ID x"));
+
+        replaceLink.run();
+        scenario.startAndResume("d1");
+
+        assertThat(scenario.await(scenario.checker.reserve("d1", "first", request))
+                        .getValue())
+                .isEqualTo(confirmed);
+        assertThat(scenario.await(scenario.checker.reserve("d1", "second", request))
+                        .getValue()
+                        .getRefusal()
+                        .getLink())
+                .isEqualTo("x");
     }
 
     /** Only the outdated position of d2 shows the border, and only d0 has its charge. */

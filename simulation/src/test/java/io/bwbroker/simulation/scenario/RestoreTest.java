@@ -249,7 +249,7 @@ class RestoreTest {
         limitAccessLink(8_000);
         scenario.reserve("old", 8_000);
         Snapshot backup = scenario.createSnapshot("d0");
-        scenario.dropSignals("d0", "d1", Signal.Type.RELEASE);
+        dropReleasesAndDeposits();
         scenario.await(scenario.checker.release("d0", "old"));
         scenario.reserve("new", 8_000);
         startWithConflict(backup);
@@ -271,7 +271,7 @@ class RestoreTest {
         scenario.reserve("old", 4_000);
         scenario.reserve("other", 4_000);
         Snapshot backup = scenario.createSnapshot("d0");
-        scenario.dropSignals("d0", "d1", Signal.Type.RELEASE);
+        dropReleasesAndDeposits();
         scenario.await(scenario.checker.release("d0", "other"));
         scenario.await(scenario.checker.reserve(
                 "d0",
@@ -298,7 +298,7 @@ class RestoreTest {
         limitAccessLink(8_000);
         scenario.reserve("old", 8_000);
         Snapshot backup = scenario.createSnapshot("d0");
-        scenario.dropSignals("d0", "d1", Signal.Type.RELEASE);
+        dropReleasesAndDeposits();
         scenario.await(scenario.checker.release("d0", "old"));
         scenario.reserve("new", 8_000);
         startWithConflict(backup);
@@ -312,6 +312,13 @@ class RestoreTest {
         scenario.finish();
     }
 
+    private void dropReleasesAndDeposits() {
+        scenario.dropSignals("d0", "d1", Signal.Type.RELEASE);
+        scenario.federation
+                .getNetwork()
+                .setBorderInterceptor(envelope -> envelope.parseBorderMessage().hasDepositBatch());
+    }
+
     private void limitAccessLink(long capacityMbps) {
         scenario.changeConfig(
                 "d0",
@@ -322,6 +329,7 @@ class RestoreTest {
     private void startWithConflict(Snapshot backup) {
         scenario.restore("d0", backup);
         scenario.deliverAllSignals();
+        scenario.federation.getNetwork().setBorderInterceptor(_ -> false);
         scenario.start("d0");
         scenario.runForMs(1_000);
         assertThat(scenario.getRecovery("d0").neighbours()).containsEntry("d1", NeighbourState.CONFLICT);

@@ -32,6 +32,7 @@ public final class Deposits {
     public static boolean isDeposited(Reservation reservation) {
         return isDepositedWithOutcome(reservation)
                 || reservation.getHopsList().stream().anyMatch(Hop::getCreditPresumed)
+                || reservation.getPhase() == Reservation.Phase.RELEASING
                 || (hasOutcome(reservation) && reservation.getEarlierRefusalsCount() > 0)
                 || (reservation.getPhase() == Reservation.Phase.RELEASED
                         && reservation.getDisruptionsList().stream().anyMatch(Disruptions::isWriteOff));

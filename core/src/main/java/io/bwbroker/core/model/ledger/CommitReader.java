@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -69,8 +70,13 @@ final class CommitReader {
         return attemptRecord != null && attemptRecord.getHold().getAttempt().equals(attempt) ? attemptRecord : null;
     }
 
+    /** {@code selector} returns the offsets in a summary of the charges that may pass {@code filter}. */
     @Nullable
-    ByteString scanAttemptRecords(ByteString cursor, Predicate<Hold> filter, Predicate<AttemptRecord> visitor) {
+    ByteString scanAttemptRecords(
+            ByteString cursor,
+            Function<ChargeSummary, BitSet> selector,
+            Predicate<Hold> filter,
+            Predicate<AttemptRecord> visitor) {
         LedgerCheckpoint checkpoint = view.get(Table.LEDGER_CHECKPOINT.getFirstKey(), LedgerCheckpoint.parser());
         long firstSeq = checkpoint == null ? Long.MAX_VALUE : checkpoint.getFirstDecisionSeq();
         if (firstSeq > 1) {
@@ -80,7 +86,7 @@ final class CommitReader {
                             || !filter.test(attemptRecord.getHold())
                             || visitor.test(attemptRecord));
         }
-        return scanCharges(cursor, Long.MIN_VALUE, row -> {
+        return scanCharges(cursor, selector, row -> {
             AttemptRecord attemptRecord = readAttemptRecord(row);
             if (row[Index.HOLD_SEQ] < firstSeq || !filter.test(attemptRecord.getHold())) {
                 return true;
@@ -105,7 +111,10 @@ final class CommitReader {
     /** As {@link #scanLiveHolds}, without the allocations of older format versions. */
     @Nullable
     ByteString scanLedgerHolds(ByteString cursor, long endsAfterS, Predicate<LoggedHold> visitor) {
-        return scanCharges(cursor, endsAfterS, row -> !isLive(row, endsAfterS) || visitor.test(readHold(row)));
+        return scanCharges(
+                cursor,
+                summary -> summary.getMaxEndS() <= endsAfterS ? new BitSet() : selectAll(summary),
+                row -> !isLive(row, endsAfterS) || visitor.test(readHold(row)));
     }
 
     /** Returns whether {@code visitor} never returned false. */
@@ -226,19 +235,28 @@ final class CommitReader {
                 });
     }
 
-    /** Continues the page unless it has ended, and returns the next cursor. It skips the buckets that end by {@code endsAfterS}. */
-    private @Nullable ByteString scanCharges(ByteString cursor, long endsAfterS, Predicate<long[]> visitor) {
+    static BitSet selectAll(ChargeSummary summary) {
+        BitSet offsets = new BitSet();
+        offsets.set(0, summary.getReservationHashes().size() / Integer.BYTES);
+        return offsets;
+    }
+
+    /** Continues the page unless it has ended, and returns the next cursor. It visits only the offsets that {@code selector} returns. */
+    private @Nullable ByteString scanCharges(
+            ByteString cursor, Function<ChargeSummary, BitSet> selector, Predicate<long[]> visitor) {
         long fromSeq =
                 isChargeCursor(cursor) ? Longs.fromByteArray(cursor.substring(1).toByteArray()) : 0;
         if (nextCursor == null) {
-            scanSummaries(
-                    fromSeq,
-                    summary -> summary.getMaxEndS() <= endsAfterS
-                            ? continuePage(true, Index.getBucketStart(summary.getFirstSeq()) + Index.BUCKET_SIZE)
-                            : Index.CHARGES.scanBucket(
-                                    readBucket(summary).getRows(),
-                                    row -> row[Index.SEQ] < fromSeq
-                                            || continuePage(visitor.test(row), row[Index.SEQ] + 1)));
+            scanSummaries(fromSeq, summary -> {
+                BitSet offsets = selector.apply(summary);
+                return offsets.isEmpty()
+                        ? continuePage(true, Index.getBucketStart(summary.getFirstSeq()) + Index.BUCKET_SIZE)
+                        : Index.CHARGES.scanBucket(
+                                readBucket(summary).getRows(),
+                                row -> row[Index.SEQ] < fromSeq
+                                        || !offsets.get((int) (row[Index.SEQ] - summary.getFirstSeq()))
+                                        || continuePage(visitor.test(row), row[Index.SEQ] + 1));
+            });
         }
         return nextCursor;
     }

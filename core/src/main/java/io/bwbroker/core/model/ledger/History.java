@@ -149,7 +149,7 @@ public record History(KeyValueView view) {
     /** As {@link #listAttemptRecords}, for a page that ends with the attempt record for which {@code visitor} returns false. Returns the next cursor. */
     public @Nullable ByteString scanAttemptRecords(
             ByteString cursor, Predicate<Hold> filter, Predicate<AttemptRecord> visitor) {
-        return new CommitReader(view).scanAttemptRecords(cursor, filter, visitor);
+        return new CommitReader(view).scanAttemptRecords(cursor, CommitReader::selectAll, filter, visitor);
     }
 
     public @Nullable AttemptRecord findAttemptRecord(ByteString attempt) {

@@ -46,6 +46,7 @@ public final class Ledger {
 
     private final ChargeSummary.Builder summary = ChargeSummary.newBuilder();
     private AppendBuffer reservationHashes = new AppendBuffer(0);
+    private AppendBuffer borderHashes = new AppendBuffer(0);
     private boolean changed;
 
     /** {@code header} is the one in {@code store}. */
@@ -69,6 +70,10 @@ public final class Ledger {
         if (lastSummary != null) {
             summary.mergeFrom(lastSummary);
             reservationHashes.appendBytes(lastSummary.getReservationHashes());
+            borderHashes.appendBytes(lastSummary.getBorderHashes());
+            while (borderHashes.getSize() < reservationHashes.getSize()) {
+                borderHashes.appendInt(BorderIndex.UNKNOWN_BORDERS);
+            }
         }
     }
 
@@ -217,9 +222,11 @@ public final class Ledger {
         summary.setMaxEndS(
                 Math.max(summary.getMaxEndS(), commit.hold().getLoad().endS()));
         reservationHashes.appendInt(commit.hold().getAttempt().getReservationHash());
+        borderHashes.appendInt(BorderIndex.hashBorders(commit.hold()));
         if (Index.getOffsetInBucket(commit.chargeSeq() + 1) == 0) {
             writeSummary();
             reservationHashes = new AppendBuffer(Index.BUCKET_SIZE * Integer.BYTES);
+            borderHashes = new AppendBuffer(Index.BUCKET_SIZE * Integer.BYTES);
         }
     }
 
@@ -227,7 +234,9 @@ public final class Ledger {
         if (reservationHashes.getSize() > 0) {
             store.put(
                     createSummaryKey(summary.getFirstSeq()),
-                    summary.setReservationHashes(reservationHashes.getContent()).build());
+                    summary.setReservationHashes(reservationHashes.getContent())
+                            .setBorderHashes(borderHashes.getContent())
+                            .build());
         }
     }
 

@@ -33,6 +33,8 @@ public final class StoreKeys {
         FREED_ALLOCATION('I'),
         /** {@code Hold} by seq, from a presumed release until the written-off neighbour has answered it. */
         PRESUMED_RELEASE('L'),
+        /** By neighbour and value: a decision count and the start of the key of an attempt record that has then changed, as {@code BytesValue}. */
+        BORDER_CHANGE('M'),
         /** {@code FeedTreeNode} by customer, root and request ID. */
         FEED_TREE('S'),
         /** {@code LedgerEntry} by seq. */

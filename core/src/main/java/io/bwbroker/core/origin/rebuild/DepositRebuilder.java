@@ -1,6 +1,5 @@
 package io.bwbroker.core.origin.rebuild;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.Limits;
@@ -20,7 +19,6 @@ import io.bwbroker.core.origin.transactions.Transactions;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.DepositedRow;
-import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRecord;
 import io.bwbroker.proto.Group;
@@ -109,7 +107,7 @@ public record DepositRebuilder(
             record.clearFeed();
         }
         appendRecord(new ReservationRebuilder(state, log, environment, feeds, transactions, operations)
-                .addUnreportedIds(record));
+                .addUnreportedEvents(record));
     }
 
     private Reservation.@Nullable Builder findRelease(Reservation stored) {
@@ -163,11 +161,7 @@ public record DepositRebuilder(
             row.clearLabelledRequestId()
                     .putAllLabels(Requests.getEffective(labelled).getLabelsMap());
         }
-        appendRecord(LogRecord.newBuilder()
-                .setFeed(FeedRecord.newBuilder()
-                        .setFeed(row)
-                        .addAllEvents(Iterables.filter(
-                                deposited.getEventsList(), event -> event.getType() == Event.Type.REVISED))));
+        appendRecord(LogRecord.newBuilder().setFeed(deposited.toBuilder().setFeed(row)));
     }
 
     /**

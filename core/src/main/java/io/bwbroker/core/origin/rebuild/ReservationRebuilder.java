@@ -11,6 +11,7 @@ import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.origin.attempts.Offers;
 import io.bwbroker.core.origin.feeds.Feeds;
+import io.bwbroker.core.origin.feeds.OutageEventRebuilder;
 import io.bwbroker.core.origin.feeds.ReleaseCredits;
 import io.bwbroker.core.origin.feeds.RequestSyntax;
 import io.bwbroker.core.origin.transactions.OpenOperations;
@@ -139,11 +140,11 @@ public record ReservationRebuilder(
         if (record.getFeed().hasFeed()) {
             DepositRebuilder.relistReleased(log, record.getFeedBuilder().getFeedBuilder(), record.getReservation());
         }
-        return addUnreportedIds(record);
+        return addUnreportedEvents(record);
     }
 
     /** A reservation that {@code record} releases before its confirmation is repeated would lack its event {@code CONFIRMED}. */
-    LogRecord.Builder addUnreportedIds(LogRecord.Builder record) {
+    LogRecord.Builder addUnreportedEvents(LogRecord.Builder record) {
         for (Reservation row :
                 Iterables.concat(record.getRelatedReservationsList(), List.of(record.getReservation()))) {
             Reservation stored = log.findReservation(Reservations.createKey(row));
@@ -151,6 +152,7 @@ public record ReservationRebuilder(
                 record.addUnreportedRequestIds(row.getRequestId());
             }
         }
+        new OutageEventRebuilder(log).addEvents(record);
         return record;
     }
 
@@ -160,6 +162,16 @@ public record ReservationRebuilder(
                         log::find, createKey(local, local.attempt().getRequestId()))
                 .getReservation();
         return deposited.getNeverConfirmed() && deposited.getAttempt().equals(local.key()) ? deposited : null;
+    }
+
+    /** Returns whether a deposit shows that the release of {@code local} has begun, without a replacement. */
+    public boolean hasDepositedRelease(LocalAttempt local) {
+        Reservation deposited = Deposits.getRow(
+                        log::find, createKey(local, local.attempt().getRequestId()))
+                .getReservation();
+        return deposited.getAttempt().equals(local.key())
+                && deposited.getPhase() == Reservation.Phase.RELEASING
+                && deposited.getReplacedBy().isEmpty();
     }
 
     /** Continues the release of the adopted {@code local} if a deposit shows one. */

@@ -3,6 +3,7 @@ package io.bwbroker.core.origin.releases;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.migration.LegacyMembers;
+import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.ReleaseStatuses;
@@ -50,6 +51,9 @@ public final class Release extends Operation {
         @Override
         protected void send() {
             releases.participant.release(local, releases.feeds.createRecord(reservation, /* receipt= */ null));
+            if (!releases.participant.isConnected(local.getDownstreamDomain())) {
+                depositReservation();
+            }
         }
 
         @Override
@@ -60,6 +64,7 @@ public final class Release extends Operation {
                 permit.release();
             }
             releases.supersessions.start(reservation);
+            depositReservation();
             releases.log.runWhenAllDurable(() -> {
                 if (!isProgressing()) {
                     notifyListeners(reservation);
@@ -92,6 +97,8 @@ public final class Release extends Operation {
     /** It waits for the path of another reservation. */
     private boolean blocked;
 
+    private boolean deposited;
+
     /** {@code mayBeExpected} means that the release has begun earlier, or follows a replacement. */
     Release(Releases releases, ByteString key, boolean mayBeExpected) {
         this.releases = releases;
@@ -122,6 +129,7 @@ public final class Release extends Operation {
             return;
         }
         releases.participant.recordRelease(local, releases.feeds.createRecord(reservation, /* receipt= */ null));
+        depositReservation();
         WaitAnnouncer.WaitingPath path = releases.waitAnnouncer.addRelease(local.listDownstreamDomains());
         permit.runWhenGranted(() -> {
             path.removeRelease();
@@ -165,6 +173,20 @@ public final class Release extends Operation {
                     .setPhase(Reservation.Phase.RELEASED)
                     .build();
             appendReleased(released);
+        }
+    }
+
+    /** No neighbour may have the receipt of this release. Every related reservation of a record is deposited. */
+    private void depositReservation() {
+        if (deposited || (mayBeExpected && !hasListeners())) {
+            return;
+        }
+        deposited = true;
+        Reservation stored = Objects.requireNonNull(releases.log.findReservation(key));
+        if (stored.getPhase() == Reservation.Phase.RELEASING
+                && !Deposits.isDepositedWithOutcome(stored)
+                && stored.getReplacedBy().isEmpty()) {
+            releases.log.append(LogRecord.newBuilder().addRelatedReservations(stored));
         }
     }
 

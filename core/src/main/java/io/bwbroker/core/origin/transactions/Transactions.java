@@ -10,6 +10,7 @@ import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.origin.attempts.Attempts;
 import io.bwbroker.core.origin.attempts.Sequences;
 import io.bwbroker.core.origin.feeds.Feeds;
+import io.bwbroker.core.origin.feeds.OutageEventRebuilder;
 import io.bwbroker.core.origin.flow.FlowControl;
 import io.bwbroker.core.origin.flow.RequestQueue;
 import io.bwbroker.core.origin.negotiation.Negotiations;
@@ -147,6 +148,13 @@ public final class Transactions {
                 log.append(LogRecord.newBuilder().setGroup(group));
             }
             releasing.addAll(feeds.appendConfirmation(group, members, outagesByAttempt));
+            members.stream()
+                    .filter(member ->
+                            member.getArrivalMs() <= state.getHeaderView().getIncarnation())
+                    .forEach(member -> new OutageEventRebuilder(log)
+                            .appendEvents(member.toBuilder()
+                                    .setPhase(Reservation.Phase.CONFIRMED)
+                                    .build()));
         });
         feeds.listReservations(group.getCustomer(), group.getReleasedRequestIdsList()).stream()
                 .map(Reservations::getFeedId)
