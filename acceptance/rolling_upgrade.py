@@ -8,7 +8,7 @@ import time
 from signal import SIGKILL, SIGTERM, Signals
 from unittest import mock
 
-from acceptance import test_change_faults
+from acceptance import cluster, test_change_faults, test_data_loss
 from acceptance.case import FaultTestCase
 from acceptance.cluster import Node, run_command, signal_nodes
 from acceptance.disruption_promises import find_disruption_violations
@@ -16,6 +16,7 @@ from acceptance.disruption_workload import DisruptionWorkload
 from acceptance.feed_workload import EXPENSIVE_ROUTE
 from acceptance.record import Restore
 from acceptance.times import wait_until
+from acceptance.topology import Json
 
 
 class RollingUpgradeTest(FaultTestCase):
@@ -129,3 +130,51 @@ class RollingUpgradeTest(FaultTestCase):
             wait_until("both old nodes stop", lambda: not leader.find_pid() and not outdated.find_pid())
             self.upgrade_nodes([])
         self.assert_consistent_records()
+
+
+class MixedReleaseRestoreTest(test_data_loss.DataLossTestCase):
+    """The origin a has deposits and a backup of the previous release, and only one side of its borders is upgraded."""
+
+    def setUp(self) -> None:
+        self.assertEqual(run_command("--version").returncode, 0)
+        with mock.patch("acceptance.cluster.LAUNCHER", os.environ["OLD_LAUNCHER"]):
+            super().setUp()
+
+    def upgrade_domains(self, *domain_ids: str) -> None:
+        signal_nodes(self.cluster.list_nodes(*domain_ids), SIGTERM)
+        self.cluster.start_nodes()
+        self.wait_for_state("a", "serving")
+
+    def book_requests(self, prefix: str) -> list[str]:
+        fields_by_id: dict[str, Json] = {
+            f"{prefix}-local": {"destination": "small-a", "mbps": 1000},
+            f"{prefix}-remote": {"mbps": 1000},
+            f"{prefix}-refused": {"destination": "small-a", "mbps": 30_000},
+        }
+        statuses = [self.put_until_final(request_id, **fields).status for request_id, fields in fields_by_id.items()]
+        self.assertEqual(statuses, [201, 201, 409])
+        return list(fields_by_id)
+
+    def assert_restore_is_whole(self, launcher: object, *upgraded_ids: str) -> None:
+        backup_file = self.cluster.work_directory / "old.backup"
+        with mock.patch("acceptance.cluster.LAUNCHER", os.environ["OLD_LAUNCHER"]):
+            self.run_carrier_command("a", "backup", backup_file)
+        request_ids = self.book_requests("old")
+        self.upgrade_domains(*upgraded_ids)
+        request_ids += self.book_requests("new")
+        expected = [self.origin.call_until_final("GET", request_id).body for request_id in request_ids]
+
+        signal_nodes(self.cluster.list_nodes("a"), SIGKILL)
+        with mock.patch("acceptance.cluster.LAUNCHER", launcher):
+            self.run_carrier_command("a", "restore", backup_file, "--replace-data")
+            self.cluster.start_nodes()
+            self.run_carrier_command("a", "resume")
+
+        self.assertEqual([self.origin.call_until_final("GET", request_id).body for request_id in request_ids], expected)
+
+    def test_upgraded_origin_restores_from_old_witnesses(self) -> None:
+        self.assert_restore_is_whole(cluster.LAUNCHER, "a")
+        self.wait_for_witnesses("b", "d")
+
+    def test_old_origin_restores_from_upgraded_neighbours(self) -> None:
+        self.assert_restore_is_whole(os.environ["OLD_LAUNCHER"], "b", "d")

@@ -40,6 +40,7 @@ The model has no answer without a quorum. A domain whose old set has no quorum m
 - **Not resuming undecided requests until the witnesses had answered.** Seed 199 of `abstractBackendKeepsFeedInvariants` terminated a reservation whose replacement had no operation. The origin now resumes them, and only ignores the vote.
 - **Aborting the unknown holds of any group that is on record as undecided.** Seed 62 of `keepsPromisesWithRevisionsAndStoppedNeighbours` then charged a part of a group. That run was not traced, but a rollback to the middle of a group would do so. An inherited hold now leaves a tombstone instead, which answers the later inquiry.
 - **Delaying every refusal after a forced resume while any neighbour is pending.** A restarted neighbour waits for the forced domain in turn, and so stays pending. Its depth shows that it only reflects the domain's own gap.
+- **Committing a group before its deposit is stored.** In seed 60 of `keepsPromisesWhileWitnessesChange` a batch was lost, and the restore returned only the member that crosses a border. A group with a member within the origin now waits for the witnesses before its `COMMIT`.
 
 ## Limits
 

@@ -9,6 +9,7 @@ import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.api.ResumeOptions;
+import io.bwbroker.core.api.WitnessReport;
 import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.store.KeyValueStore;
@@ -55,7 +56,7 @@ public final class RecoveryChecker implements Observer {
     /** The first final answer to each revision, by the ID of a reservation with the revision's name. */
     private final Map<String, GroupStatus> revisions = new HashMap<>();
 
-    /** Since when each leader has had a session. */
+    /** Since when each leader has had a session with a witness. */
     private final Map<SimulatedNode, Long> connectionTimesUs = new HashMap<>();
 
     /** The reservation IDs of the members of each group, by the ID of a reservation with the group's name. */
@@ -67,7 +68,7 @@ public final class RecoveryChecker implements Observer {
 
     @Override
     public void onStepFinished(SimulatedNode node) {
-        if (node.isLeader() && node.hasSession()) {
+        if (node.isLeader() && hasWitnessSession(node)) {
             connectionTimesUs.putIfAbsent(node, federation.getScheduler().getTimeUs());
         } else {
             connectionTimesUs.remove(node);
@@ -290,12 +291,22 @@ public final class RecoveryChecker implements Observer {
     }
 
     /**
-     * The only exemption (recovery-7): an origin without a neighbour answers from its own majority. No other domain can have received
+     * The only exemption: an origin without a session with a witness answers from its own majority. No other domain can have received
      * that deposit, so a loss of the origin's disks leaves no copy.
      */
     private boolean isIsolated(SimulatedNode node) {
         long nowUs = federation.getScheduler().getTimeUs();
-        return !node.hasSession() || nowUs - connectionTimesUs.getOrDefault(node, nowUs) < EVIDENCE_DELAY_US;
+        return !hasWitnessSession(node) || nowUs - connectionTimesUs.getOrDefault(node, nowUs) < EVIDENCE_DELAY_US;
+    }
+
+    /** Any neighbour counts until the domain has chosen. */
+    private static boolean hasWitnessSession(SimulatedNode node) {
+        WitnessReport report = node.getBroker().findLocalWitnessReport();
+        if (report == null || report.witnesses().isEmpty()) {
+            return node.hasSession();
+        }
+        List<String> disconnectedIds = node.listDisconnectedNeighbours();
+        return report.witnesses().stream().anyMatch(witness -> !disconnectedIds.contains(witness.domainId()));
     }
 
     /** {@code earlier} is the outcome that was known when the call began, or null. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.RecoveryReport.NeighbourState;
+import io.bwbroker.core.api.WitnessReport;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Link;
 import io.bwbroker.proto.Outage;
@@ -43,7 +44,9 @@ class RandomRollbackTest {
         PLAIN,
         GROUPS,
         /** Also books within one domain, and stops a neighbour of the domain that loses its state. */
-        REVISIONS
+        REVISIONS,
+        /** Also changes the witnesses, and stops a neighbour for long enough to be absent and replaced. */
+        WITNESSES
     }
 
     private record Request(String originId, String id, ReservationRequest parameters) {}
@@ -64,6 +67,11 @@ class RandomRollbackTest {
     @Test
     void keepsPromisesWithRevisionsAndStoppedNeighbours() {
         runSeeds(Workload.REVISIONS, 200);
+    }
+
+    @Test
+    void keepsPromisesWhileWitnessesChange() {
+        runSeeds(Workload.WITNESSES, 200);
     }
 
     private static void runSeeds(Workload workload, long seedCount) {
@@ -100,10 +108,12 @@ class RandomRollbackTest {
         private final List<Runnable> revisions = new ArrayList<>();
         private final boolean extended;
         private final boolean revises;
+        private final boolean changesWitnesses;
 
         Run(long seed, Workload workload) {
             extended = workload != Workload.PLAIN;
-            revises = workload == Workload.REVISIONS;
+            changesWitnesses = workload == Workload.WITNESSES;
+            revises = workload == Workload.REVISIONS || changesWitnesses;
             random = new Random(new SplittableRandom(~seed).nextLong());
             federation = new Federation(seed, RandomTopology.generate(random), BrokerOptions.DEFAULT, false);
             scheduler = federation.getScheduler();
@@ -143,7 +153,7 @@ class RandomRollbackTest {
         private void loseState(SimulatedDomain domain) {
             AbstractGroup group = (AbstractGroup) domain.getGroup();
             runBursts(random.nextInt(1, 4));
-            Snapshot snapshot = group.createSnapshot();
+            Snapshot snapshot = changesWitnesses ? changeWitnessesAroundSnapshot(domain) : group.createSnapshot();
             runBursts(random.nextInt(1, 5));
             if (extended && random.nextBoolean()) {
                 interruptGroup(domain.getId());
@@ -193,6 +203,33 @@ class RandomRollbackTest {
                         .forEach(request -> checker.release(request.originId, request.parameters.getReplaces()));
             }
             scheduler.runForMs(extended ? 75_000 : 15_000);
+        }
+
+        /** The snapshot has the absence of a neighbour, which returns after it. The operator's choice changes before and after it. */
+        private Snapshot changeWitnessesAroundSnapshot(SimulatedDomain domain) {
+            List<String> neighbourIds = List.copyOf(federation.getSpec().getNeighbours(domain.getId()));
+            SimulatedDomain absent = federation.getDomain(scheduler.drawElement(neighbourIds));
+            pinWitnesses(domain.getId(), neighbourIds);
+            IntStream.range(0, absent.getNodeCount()).forEach(absent::crash);
+            runBursts(random.nextInt(1, 4));
+            scheduler.runForMs(random.nextInt(1, 6_000));
+            Snapshot snapshot = ((AbstractGroup) domain.getGroup()).createSnapshot();
+            startDomain(absent);
+            scheduler.runForMs(2_000);
+            for (int count = random.nextInt(3); count > 0; count--) {
+                pinWitnesses(domain.getId(), neighbourIds);
+                runBursts(1);
+            }
+            return snapshot;
+        }
+
+        private void pinWitnesses(String domainId, List<String> neighbourIds) {
+            List<String> pinnedIds = neighbourIds.stream()
+                    .filter(_ -> random.nextBoolean())
+                    .limit(3)
+                    .toList();
+            checker.<WitnessReport>callLeader(
+                    domainId, (node, callback) -> node.getBroker().pinWitnesses(pinnedIds, callback));
         }
 
         private static void startDomain(SimulatedDomain domain) {

@@ -13,7 +13,9 @@ import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,7 +38,6 @@ class WitnessTest {
         hub.base.runForMs(3_000);
 
         assertThat(call.getValue().getPhase()).isEqualTo(Reservation.Phase.REFUSED);
-        System.out.println("entryCount=" + (entryCount.getAsInt() - initialCount));
         assertThat(entryCount.getAsInt() - initialCount).isLessThanOrEqualTo(15);
         assertThat(hub.neighbourIds)
                 .filteredOn(id -> !hub.listStoredChunks(id).isEmpty())
@@ -59,6 +60,25 @@ class WitnessTest {
         hub.base.runForMs(6_000);
         assertThat(hub.base.getWitnesses(HUB).witnesses())
                 .allMatch(witness -> witness.state() == WitnessReport.State.CURRENT);
+    }
+
+    /** Only a deposit could return the member within the hub. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void groupCommitsOnlyOnceItsLocalMemberIsDeposited(boolean hasLocalMember) {
+        WitnessScenario hub = new WitnessScenario(2);
+        hub.dropDepositsAndPositionsTo(hub.neighbourIds);
+        Map<String, ReservationRequest> members = new TreeMap<>();
+        members.put("m0", Scenario.createRequest(HUB, "n0", 1));
+        members.put("m1", Scenario.createRequest(HUB, hasLocalMember ? HUB : "n1", 1));
+
+        hub.base.checker.reserveGroup(HUB, "match", members);
+        hub.base.runForMs(1_000);
+
+        assertThat(hub.base.getCounts("n0").getChargeCount()).isEqualTo(hasLocalMember ? 0 : 1);
+        hub.dropDepositsAndPositionsTo(List.of());
+        hub.base.finish();
+        assertThat(hub.base.getCounts("n0").getChargeCount()).isOne();
     }
 
     @Test
