@@ -150,6 +150,30 @@ class DepositTest {
                 .isEqualTo(expectedMicros);
     }
 
+    /** The answer has the whole feed, whose primary would read as pending until a has acknowledged its repeated commit. */
+    @Test
+    void retryOfAGroupWaitsForTheOtherReservationsOfItsFeeds() {
+        Snapshot backup = scenario.createSnapshot("d0");
+        deposits.reserve("feed", createRequest("z", 1_000).setPath(createPath("a")));
+        Map<String, FeedRevision> revisions =
+                Map.of("feed", FeedRevision.newBuilder().setBackup(true).build());
+        GroupStatus expected =
+                deposits.reserveGroup("match", Map.of(), revisions).getValue();
+        scenario.dropSignals("a", "d0", Signal.Type.COMMITTED);
+        deposits.restoreDomain("d0", backup);
+
+        assertUnavailable(deposits.reserveGroup("match", Map.of(), revisions));
+        assertUnavailable(deposits.<GroupStatus>callBroker(
+                "d0", (broker, callback) -> broker.getGroup(CUSTOMER, "match", callback)));
+
+        scenario.deliverAllSignals();
+        assertThat(deposits.reserveGroup("match", Map.of(), revisions)
+                        .getValue()
+                        .getFeeds(0)
+                        .getReservationsList())
+                .isEqualTo(expected.getFeeds(0).getReservationsList());
+    }
+
     /** Only a deposit, or only the receipt of the member through a, tells the restored origin of the group. */
     @ParameterizedTest
     @ValueSource(strings = {"deposit", "receipt"})

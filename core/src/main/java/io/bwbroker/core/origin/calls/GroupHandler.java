@@ -1,6 +1,7 @@
 package io.bwbroker.core.origin.calls;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
@@ -294,10 +295,24 @@ public record GroupHandler(
                 });
         Stream<Supplier<@Nullable Operation>> releases = group.getReleasedRequestIdsList().stream()
                 .map(requestId -> () -> findRelease(group.getCustomer(), requestId));
+        Stream<Supplier<@Nullable Operation>> recoveredFeeds = group.getChangesList().stream()
+                .map(change -> () -> findRecoveredCommit(group.getCustomer(), change.getRequestId()));
         Operation.awaitAll(
-                Stream.concat(members, releases).toList(),
+                Streams.concat(members, releases, recoveredFeeds).toList(),
                 call,
                 () -> call.completeAfterBarrier(new Reply.Success<>(createStatus(group))));
+    }
+
+    /** The answer shows the whole feed of {@code requestId}, in which a recovered reservation reads as pending until it is acknowledged again. */
+    private @Nullable Operation findRecoveredCommit(String customer, String requestId) {
+        Reservation member =
+                state.getHeaderView().getRecoveredCount() == 0 ? null : feeds.findFeedMember(customer, requestId);
+        if (member == null) {
+            return null;
+        }
+        return Reservations.wasConfirmed(member)
+                ? operations.resumeRecoveredMembers(feeds.getFeed(member))
+                : operations.findUncertainOperation(member);
     }
 
     /** Returns what the release of a group's {@code requestId} waits for: its page, or its path unless that has stalled. */
