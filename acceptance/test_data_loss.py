@@ -20,7 +20,7 @@ from acceptance.topology import Json, create_domain, create_link, create_site
 # The origin a has the neighbours b and d.
 TOPOLOGY = create_topology(
     [create_domain(domain_id, 1, 1000, 1000) for domain_id in "abcd"],
-    [create_link(f"{a}-{b}", a, b, b, 100_000) for a, b in ("ab", "bc", "ad")],
+    [create_link(f"{a}-{b}", a, b, b, 100_000) for a, b in (("a", "b"), ("b", "c"), ("a", "d"))],
     create_site("small-a", "a", 20_000),
 )
 
@@ -55,7 +55,7 @@ class DataLossTestCase(unittest.TestCase):
         return call_operator(self.cluster.domains[domain_id], "GET", "recovery").body
 
     def wait_for_state(self, domain_id: str, state: str) -> None:
-        wait_until(f"domain={domain_id} is {state}", lambda: self.get_recovery(domain_id)["state"] == state, 30)
+        wait_until(f"domain={domain_id} is {state}", lambda: bool(self.get_recovery(domain_id)["state"] == state), 30)
 
     def wait_for_witnesses(self, *witness_ids: str) -> None:
         def list_witnesses() -> list[tuple[str, str, str]]:
@@ -130,7 +130,7 @@ class RollbackTest(DataLossTestCase):
             self.wait_for_state("a", "awaiting_neighbour")
             self.run_carrier_command("a", "resume", "--wait", 0)
             self.assertEqual(self.put_until_final("oversold", source="small-a", destination="site-a").status, 201)
-        wait_until("the conflict is reported", lambda: self.get_recovery("a")["conflicts"])
+        wait_until("the conflict is reported", lambda: bool(self.get_recovery("a")["conflicts"]))
         self.wait_for_state("a", "serving")
 
         self.assertEqual(self.get_recovery("a")["blocked_links"], ["small-a"])
