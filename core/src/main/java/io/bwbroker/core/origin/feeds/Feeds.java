@@ -1,7 +1,5 @@
 package io.bwbroker.core.origin.feeds;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
@@ -11,21 +9,13 @@ import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.migration.FeedMigration;
 import io.bwbroker.core.migration.FeedStore;
-import io.bwbroker.core.migration.LegacyDeposits;
-import io.bwbroker.core.migration.LegacyMembers;
 import io.bwbroker.core.migration.LegacySegments;
 import io.bwbroker.core.model.feed.Deposits;
-import io.bwbroker.core.model.feed.FeedEditor;
 import io.bwbroker.core.model.feed.FeedState;
-import io.bwbroker.core.model.feed.HealthReport;
-import io.bwbroker.core.model.feed.RecoveredIntents;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.feed.Revisions;
-import io.bwbroker.core.model.ledger.Disruptions;
-import io.bwbroker.core.model.ledger.OutageList;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.model.store.StoreKeys;
-import io.bwbroker.core.origin.flow.LargeLoadQueue;
 import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
@@ -34,46 +24,30 @@ import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
-import io.bwbroker.proto.FeedChange;
-import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Group;
-import io.bwbroker.proto.GroupRelease;
 import io.bwbroker.proto.LogRecord;
-import io.bwbroker.proto.PendingRelease;
 import io.bwbroker.proto.Reservation;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads feeds, and writes each in the log entry that changes its reservations. A feed of one undisturbed reservation has no row. */
+/**
+ * The origin's access to its feeds. It reads them itself, and writes each in the log entry that changes its reservations, through
+ * {@link Confirmation} and {@link FeedRecords}. A feed of one undisturbed reservation has no row.
+ */
 public final class Feeds implements FeedStore {
-    private static final int MAX_PREFETCH_COUNT_PER_TURN = 2048;
-
-    /** A call that loads more reservations waits in the {@link LargeLoadQueue}. */
-    private static final int MAX_SMALL_LOAD_COUNT = 128;
-
     private final DomainState state;
     private final LeaderLog log;
-    private final StoreReader reader;
-    private final ClockGuard clockGuard;
+
     private final BrokerEnvironment environment;
     private final FeedMigration migration;
-    private final LargeLoadQueue largeLoads;
-    private Runnable watchListener = () -> {};
+    private final FeedPrefetcher prefetcher;
+    private final FeedRecords records;
 
     /** The feed that was loaded last, and the {@link LeaderLog#getRecordCount} for which it is valid. */
     private @Nullable FeedState cachedFeed;
@@ -83,11 +57,11 @@ public final class Feeds implements FeedStore {
     public Feeds(DomainState state, StoreReader reader, ClockGuard clockGuard, BrokerEnvironment environment) {
         this.state = state;
         this.log = reader.log();
-        this.reader = reader;
-        this.clockGuard = clockGuard;
+
         this.environment = environment;
-        this.largeLoads = new LargeLoadQueue(reader);
+        this.prefetcher = new FeedPrefetcher(this, reader);
         this.migration = new FeedMigration(this, reader, state.getDomainId());
+        this.records = new FeedRecords(this, migration, log, clockGuard, environment);
         if (!isIndexed()) {
             migration.lockFeeds(state.getOpenReservations());
             migration.start();
@@ -96,7 +70,7 @@ public final class Feeds implements FeedStore {
 
     /** {@code listener} runs whenever a feed is stored that must be looked at again. */
     public void setWatchListener(Runnable listener) {
-        watchListener = listener;
+        records.setWatchListener(listener);
     }
 
     @Override
@@ -248,35 +222,12 @@ public final class Feeds implements FeedStore {
 
     /** Runs {@code task} once the reservations with {@code requestIds}, and their feeds, can be read without blocking. */
     public void prefetch(String customer, Collection<String> requestIds, Runnable task) {
-        prefetchFeeds(customer, requestIds, memberIds -> prefetchReservations(customer, memberIds.stream(), task));
+        prefetcher.prefetch(customer, requestIds, task);
     }
 
     /** As {@link #prefetch(String, Collection, Runnable)}, but can shed {@code call}, which must have had no effect. */
     public void prefetch(String customer, Collection<String> requestIds, PendingCall<?> call, Runnable task) {
-        prefetchFeeds(customer, requestIds, memberIds -> {
-            Consumer<Runnable> load = onLoaded -> prefetchReservations(customer, memberIds.stream(), onLoaded);
-            if (memberIds.size() > MAX_SMALL_LOAD_COUNT) {
-                largeLoads.submitLoad(customer, call, load, task);
-            } else {
-                load.accept(task);
-            }
-        });
-    }
-
-    /** Passes on the request IDs that the rows of the feeds list. */
-    private void prefetchFeeds(String customer, Collection<String> requestIds, Consumer<List<String>> handler) {
-        prefetchReservations(customer, requestIds.stream(), () -> {
-            List<ByteString> feedKeys = listReservations(customer, requestIds).stream()
-                    .map(member -> StoreKeys.createFeedKey(customer, Reservations.getFeedId(member)))
-                    .distinct()
-                    .toList();
-            prefetchKeys(
-                    feedKeys.iterator(),
-                    () -> handler.accept(feedKeys.stream()
-                            .flatMap(key -> Stream.ofNullable(log.find(key, Feed.parser())))
-                            .flatMap(feed -> feed.getRequestIdsList().stream())
-                            .toList()));
-        });
+        prefetcher.prefetch(customer, requestIds, call, task);
     }
 
     /**
@@ -289,109 +240,9 @@ public final class Feeds implements FeedStore {
      */
     public List<Reservation> appendConfirmation(
             Group group, List<Reservation> members, Multimap<ByteString, Disruption> outagesByAttempt) {
-        Map<String, FeedEditor> editorsByFeedId = new LinkedHashMap<>();
-        Function<Reservation, FeedEditor> getEditor = member ->
-                editorsByFeedId.computeIfAbsent(Reservations.getFeedId(member), _ -> new FeedEditor(getFeed(member)));
-        List<Reservation> releasing = new ArrayList<>();
-        Multimap<String, Event> impairmentsByFeedId = ArrayListMultimap.create();
-        boolean recovered =
+        boolean isRecovered =
                 members.stream().anyMatch(member -> state.findOpenReservation(Reservations.createKey(member)) == null);
-        // A feed starts before it changes, and a backup is compared with the primary that it will have.
-        for (Reservation pending : members.stream()
-                .sorted(Comparator.comparing(Feeds::isChange).thenComparing(Reservation::getLegId))
-                .toList()) {
-            Reservation member = (isListed(pending)
-                            ? migration.assignFeed(pending)
-                            : migration.assignFinalFeed(pending))
-                    .toBuilder()
-                            .setPhase(Reservation.Phase.CONFIRMED)
-                            .clearLockedFeedIds()
-                            .build();
-            boolean joins = isChange(member) && !isListed(member);
-            if (joins && outagesByAttempt.containsKey(member.getAttempt())) {
-                member = addOutages(member, outagesByAttempt.get(member.getAttempt()));
-                for (Disruption outage : member.getDisruptionsList()) {
-                    getEditor.apply(member).addOutage(outage);
-                    impairmentsByFeedId.put(
-                            member.getFeedId(),
-                            Disruptions.setCause(Event.newBuilder(), outage)
-                                    .setType(Event.Type.IMPAIRED)
-                                    .setRequestId(member.getRequestId())
-                                    .setFeedId(member.getFeedId())
-                                    .build());
-                }
-            }
-            List<Reservation> replaced =
-                    joins ? addMember(getEditor.apply(member), member, /* confirming= */ true) : List.of();
-            log.append(LogRecord.newBuilder()
-                    .setReservation(member)
-                    .addAllRelatedReservations(replaced)
-                    .setConfirmation(true));
-            releasing.addAll(replaced);
-            if (!joins && needsRow(member)) {
-                // A recovery has already added the member to its feed.
-                getEditor.apply(member).putReservation(member);
-            }
-        }
-        long arrivalMs = getArrivalMs(group);
-        Map<String, List<Reservation>> releasedByFeedId =
-                groupByFeedId(group.getCustomer(), group.getReleasedRequestIdsList());
-        ReleasePage page = new ReleasePage(this, log);
-        releasedByFeedId.values().forEach(released -> {
-            List<Reservation> booked =
-                    released.stream().filter(Reservations::isBooked).toList();
-            if (!booked.isEmpty()) {
-                page.appendReleases(getEditor.apply(booked.getFirst()), createPendingRelease(group, booked, arrivalMs));
-            }
-        });
-        releasing.addAll(page.listReleasing());
-        Map<String, List<Reservation>> membersByFeedId = groupByFeedId(group.getCustomer(), group.getRequestIdsList());
-        Set<String> revisedIds = new HashSet<>();
-        for (FeedChange change : group.getChangesList()) {
-            appendRevision(
-                    group,
-                    change,
-                    membersByFeedId.getOrDefault(change.getFeedId(), List.of()),
-                    releasedByFeedId.getOrDefault(change.getFeedId(), List.of()));
-            if (!change.getDeletedRequestId().isEmpty()
-                    && group.getRequestIdsCount() + group.getReleasedRequestIdsCount() > 0) {
-                appendReleaseGroup(
-                        group.getCustomer(),
-                        change.getDeletedRequestId(),
-                        listReservations(group.getCustomer(), group.getRequestIdsList()),
-                        group.getReleasedRequestIdsList());
-            }
-            if (!change.getSuperseded()) {
-                revisedIds.add(change.getFeedId());
-                FeedEditor editor = getEditor.apply(
-                        Objects.requireNonNull(findFeedMember(group.getCustomer(), change.getRequestId())));
-                // The recovery may have returned later changes, whose intent stays.
-                boolean isOutdated = recovered && editor.getState().feed().getChangedMs() > arrivalMs;
-                editor.applyChange(
-                        isOutdated ? change.toBuilder().clearIntent().build() : change,
-                        findReservation(group.getCustomer(), change.getDeletedRequestId()),
-                        group.getGroupId(),
-                        arrivalMs);
-            }
-        }
-        boolean reroute = !members.isEmpty() && members.getFirst().getRequest().getReroute();
-        editorsByFeedId.forEach((feedId, editor) -> {
-            LogRecord.Builder record = createRecord(
-                    editor.buildState(),
-                    Event.newBuilder().setCause(reroute ? "reroute" : "").build());
-            List<Event> healthEvents = List.copyOf(record.getFeed().getEventsList());
-            record.getFeedBuilder()
-                    .clearEvents()
-                    .addAllEvents(impairmentsByFeedId.get(feedId))
-                    .addAllEvents(healthEvents);
-            if (revisedIds.contains(feedId) && !group.getGroupId().isEmpty()) {
-                record.getFeedBuilder()
-                        .addEvents(
-                                Event.newBuilder().setType(Event.Type.REVISED).setRequestId(feedId));
-            }
-            log.append(record);
-        });
-        return releasing;
+        return new Confirmation(this, records, migration, log, group, members).append(outagesByAttempt, isRecovered);
     }
 
     /** Records, for the refund of {@code requestId}, that its release has bought {@code remainders} and released {@code releasedIds}. */
@@ -423,126 +274,24 @@ public final class Feeds implements FeedStore {
         return StoreKeys.createGroupKey(customer, Revisions.createReleaseGroupId(requestId));
     }
 
-    private Reservation addOutages(Reservation member, Collection<Disruption> notices) {
-        List<Disruption> outages = member.getDisruptionsList();
-        for (Disruption notice : notices) {
-            outages = Objects.requireNonNullElse(
-                    new OutageList(outages, member.getStartS(), member.getEndS())
-                            .applyNotice(notice, clockGuard.getPastEndS()),
-                    outages);
-        }
-        return member.toBuilder().clearDisruptions().addAllDisruptions(outages).build();
-    }
-
     /**
      * Returns a record that stores {@code reservation} with its feed, when its release begins or a recovery returns it.
      *
      * @param receipt {@code ReleaseReceipt.feed} in a recovery, and otherwise null
      */
     public LogRecord.Builder createRecord(Reservation reservation, @Nullable Feed receipt) {
-        boolean hasRow = needsRow(reservation) || (receipt != null && receipt.hasIntent());
-        if (!hasRow || (reservation.getNeverConfirmed() && !isListed(reservation))) {
-            return LogRecord.newBuilder().setReservation(reservation);
-        }
-        Reservation member = migration.assignFeed(reservation);
-        Reservation stored = log.findReservation(Reservations.createKey(member));
-        if (receipt == null && stored != null && LegacyMembers.lacksFeed(stored)) {
-            // The feed's row is incomplete, so its intent must not enter a receipt.
-            return LogRecord.newBuilder().setReservation(reservation);
-        }
-        if (receipt != null && isChange(member) && (member.getMigrated() || !isIndexed())) {
-            // The records of format version 2 carry no intent, and return in any order.
-            migration.start();
-        }
-        boolean known = stored != null && (Reservations.wasConfirmed(stored) || isListed(stored));
-        if (stored != null && known && !Reservations.isUnreleased(stored)) {
-            return LogRecord.newBuilder().setReservation(member);
-        }
-        FeedEditor editor = new FeedEditor(getFeed(member));
-        Feed before = editor.getState().feed();
-        List<Reservation> replaced = known
-                ? List.of()
-                : addMember(
-                        editor,
-                        member.toBuilder()
-                                .setPhase(Reservation.Phase.COMMITTING)
-                                .build(),
-                        /* confirming= */ false);
-        if (!Reservations.isUnreleased(member)) {
-            editor.addRelease(member);
-        }
-        Reservation deposited = receipt == null ? null : findDeposited(member);
-        boolean isDeposited =
-                deposited != null && (Reservations.isUnreleased(member) || !Reservations.isUnreleased(deposited));
-        if (receipt == null) {
-            editor.updateChangeTime(before, environment.getDomainTimeMs());
-        } else if (isDeposited) {
-            restoreRow(editor, before);
-        } else {
-            new RecoveredIntents(editor).selectLatestIntent(before, receipt, member);
-        }
-
-        Event.Builder cause = Event.newBuilder();
-        member.getDisruptionsList().stream()
-                .filter(Disruptions::isTermination)
-                .forEach(termination -> Disruptions.setCause(cause, termination));
-        LogRecord.Builder record = createRecord(editor.buildState(), cause.build())
-                .setReservation(Reservations.isUnreleased(member) ? member : editor.addFinalLists(member));
-        int index = Iterables.indexOf(
-                record.getRelatedReservationsList(),
-                related -> related.getRequestId().equals(member.getRequestId()));
-        if (index >= 0) {
-            // This copy of the member has its left_behind.
-            record.setReservation(record.getRelatedReservations(index)).removeRelatedReservations(index);
-        }
-        if (receipt != null
-                && before.getRecoveredIntentMs() > member.getArrivalMs()
-                && (Reservations.isUnreleased(member) || !member.getReplacedBy().isEmpty())) {
-            // The intent may need reservations that have yet to return. Their confirmation reports the health.
-            record.getFeedBuilder()
-                    .clearEvents()
-                    .getFeedBuilder()
-                    .setReportedHealth(before.getReportedHealth())
-                    .setReportedUnprotected(before.getReportedUnprotected());
-            if (before.hasReportedOutage()) {
-                record.getFeedBuilder().getFeedBuilder().setReportedOutage(before.getReportedOutage());
-            }
-        }
-        return record.addAllRelatedReservations(replaced);
+        return records.createRecord(reservation, receipt);
     }
 
     /** Returns a record that stores {@code reservation} with its feed, when {@code outage} is new or has been shortened. */
     public LogRecord.Builder createOutageRecord(Reservation reservation, Disruption outage, boolean isNew) {
-        Reservation impaired = migration.assignFeed(reservation);
-        FeedEditor editor = new FeedEditor(getFeed(impaired)).putReservation(impaired);
-        Event.Builder cause = Disruptions.setCause(Event.newBuilder(), outage);
-        LogRecord.Builder record = isNew
-                ? createRecord(editor.addOutage(outage).getState(), cause.build())
-                        .setImpairment(true)
-                : createRecord(editor.getState(), cause.setCause("outage_ended").build());
-        if (record.getFeed().getEventsCount() == 0
-                && record.getFeed()
-                        .getFeed()
-                        .equals(findRow(impaired.getCustomer(), Reservations.getFeedId(impaired)))) {
-            // An outage changes the row only for the first reservations of a large feed.
-            record.getFeedBuilder().clearFeed();
-        }
-        return record.clearRelatedReservations().setReservation(impaired);
+        return records.createOutageRecord(reservation, outage, isNew);
     }
 
     /** Returns a record that stores {@code feed}, its changed booked reservations, and an event with {@code cause} for a change of its health. */
     @Override
     public LogRecord.Builder createRecord(FeedState feed, Event cause) {
-        LogRecord.Builder record = LogRecord.newBuilder()
-                .setFeed(HealthReport.createRecord(feed, cause, getNowS(), clockGuard.getPastEndS()));
-        feed.compactRow(record.getFeedBuilder().getFeedBuilder());
-        feed.listBooked().stream()
-                .filter(booked -> !booked.equals(log.findReservation(Reservations.createKey(booked))))
-                .forEach(record::addRelatedReservations);
-        if (record.getFeed().getFeed().getWatch().hasDueS()) {
-            watchListener.run();
-        }
-        return record;
+        return records.createRecord(feed, cause);
     }
 
     /** Returns whether the feed of {@code reservation} cannot be derived from it alone. */
@@ -555,126 +304,9 @@ public final class Feeds implements FeedStore {
         return !reservation.getFeedId().isEmpty() || RequestSyntax.findReferencedId(reservation.getRequest()) != null;
     }
 
-    private Map<String, List<Reservation>> groupByFeedId(String customer, List<String> requestIds) {
-        return listReservations(customer, requestIds).stream()
-                .collect(Collectors.groupingBy(Reservations::getFeedId, LinkedHashMap::new, Collectors.toList()));
-    }
-
-    private static PendingRelease createPendingRelease(Group group, List<Reservation> booked, long arrivalMs) {
-        PendingRelease.Builder release =
-                ReleasePage.createPendingRelease(booked).setChangesIntent(group.getChangesCount() == 0);
-        if (!group.getGroupId().isEmpty()) {
-            release.setGroupRelease(GroupRelease.newBuilder()
-                    .setGroupId(group.getGroupId())
-                    .setDigest(group.getDigest())
-                    .setMemberCount(group.getRequestIdsCount())
-                    .setArrivalMs(arrivalMs));
-        }
-        return release.build();
-    }
-
-    /** Stores one feed's part of a customer's group as its revision with the group's ID, so that repeating it there buys nothing. */
-    private void appendRevision(Group group, FeedChange change, List<Reservation> members, List<Reservation> released) {
-        String groupId = Revisions.createGroupId(
-                change.getFeedId(), Revisions.getRevisionId(change.getRevision(), group.getGroupId()));
-        if (!group.getGroupId().isEmpty()
-                && log.findGroup(StoreKeys.createGroupKey(group.getCustomer(), groupId)) == null) {
-
-            FeedRevision revision =
-                    change.getRevision().toBuilder().clearRevisionId().build();
-            log.append(LogRecord.newBuilder()
-                    .setGroup(Group.newBuilder()
-                            .setCustomer(group.getCustomer())
-                            .setGroupId(groupId)
-                            .setDigest(Revisions.computeDigest(List.of(), Map.of(change.getFeedId(), revision)))
-                            .addChanges(change.toBuilder().setRevision(revision))
-                            .addAllRequestIds(Lists.transform(members, Reservation::getRequestId))
-                            .addAllReleasedRequestIds(Lists.transform(released, Reservation::getRequestId))));
-        }
-    }
-
-    /** Returns whether the row of its feed lists {@code reservation}. */
-    private boolean isListed(Reservation reservation) {
-        Feed feed = findRow(reservation.getCustomer(), Reservations.getFeedId(reservation));
-        return feed != null && feed.getRequestIdsList().contains(reservation.getRequestId());
-    }
-
-    /** Returns the reservations whose release {@code member} begins. */
-    private List<Reservation> addMember(FeedEditor editor, Reservation member, boolean confirming) {
-        Reservation old = findReplaced(member);
-        List<Reservation> releasing = new ArrayList<>();
-        if (old != null && Reservations.isCommitting(old) && isChange(old) && !isListed(old)) {
-            // The restored state has the decision of old, but not its confirmation.
-            releasing.addAll(addMember(editor, migration.assignFeed(old), /* confirming= */ false));
-        }
-        if (old != null && Reservations.isUnreleased(old)) {
-            releasing.add(editor.addFinalLists(ReleaseCredits.beginReplacement(log, old, member)
-                    .setReplacementReported(confirming)
-                    .build()));
-        }
-        releasing.forEach(editor::putReservation);
-        Feed before = editor.getState().feed();
-        if (!isChange(member)) {
-            new RecoveredIntents(editor)
-                    .addFirst(
-                            member,
-                            before.getLacksFirst()
-                                    && Deposits.getRow(
-                                                            log::find,
-                                                            StoreKeys.createFeedKey(
-                                                                    member.getCustomer(), member.getRequestId()))
-                                                    .getDepositId()
-                                            == 0);
-        } else {
-            if (member.hasIntent() && !confirming) {
-                new RecoveredIntents(editor).applyMemberIntent(member);
-            }
-            editor.addMember(member, old);
-            if (findDeposited(member) != null) {
-                restoreRow(editor, before);
-            }
-        }
-        return releasing;
-    }
-
-    private void restoreRow(FeedEditor editor, Feed before) {
-        boolean isWhole = Deposits.getRow(log::find, StoreKeys.createFeedKey(before.getCustomer(), before.getFeedId()))
-                .hasFeed();
-        new RecoveredIntents(editor)
-                .restoreRow(
-                        isWhole
-                                ? before
-                                : LegacyDeposits.completeFeed(
-                                        before, editor.getState().feed()));
-    }
-
     @Override
     @Nullable
     public Reservation findReplaced(Reservation member) {
         return findReservation(member.getCustomer(), member.getRequest().getReplaces());
-    }
-
-    private void prefetchReservations(String customer, Stream<String> requestIds, Runnable task) {
-        prefetchKeys(
-                requestIds
-                        .map(requestId -> StoreKeys.createReservationKey(customer, requestId))
-                        .toList()
-                        .iterator(),
-                task);
-    }
-
-    private void prefetchKeys(Iterator<ByteString> keys, Runnable task) {
-        for (int count = 0; keys.hasNext(); count++) {
-            if (count == MAX_PREFETCH_COUNT_PER_TURN) {
-                log.getOpenEntry().runWhenDurable(() -> reader.scheduler().schedule(0, () -> prefetchKeys(keys, task)));
-                return;
-            }
-            ByteString key = keys.next();
-            if (!reader.isResident(key)) {
-                reader.prefetch(key, () -> prefetchKeys(keys, task));
-                return;
-            }
-        }
-        task.run();
     }
 }
