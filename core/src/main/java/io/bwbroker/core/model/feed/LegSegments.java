@@ -93,11 +93,18 @@ public final class LegSegments {
         }
     }
 
+    /** It runs on each read and write of a row, so it builds no {@link RangeMap}. */
     private static FeedSegmentList fillInterval(FeedIntentOrBuilder intent, List<FeedSegment> extraTime) {
-        LegSegments leg = new LegSegments();
-        leg.putSegment(createSegment(intent.getStartS(), intent.getEndS()));
-        extraTime.forEach(leg::putSegment);
-        return leg.toList();
+        FeedSegmentList.Builder list = FeedSegmentList.newBuilder();
+        long startS = intent.getStartS();
+        for (FeedSegment segment : extraTime) {
+            if (startS < segment.getStartS()) {
+                list.addEntries(createSegment(startS, segment.getStartS()));
+            }
+            list.addEntries(segment);
+            startS = segment.getEndS();
+        }
+        return (startS < intent.getEndS() ? list.addEntries(createSegment(startS, intent.getEndS())) : list).build();
     }
 
     /** Returns the {@code FeedSegment.request_id_hash} of {@code requestId}. */
