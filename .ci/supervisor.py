@@ -41,11 +41,13 @@ def supervise_command(command: list[str], environment: dict[str, str], is_backgr
 
     def terminate_command(signal_number: int, _frame: object) -> None:
         nonlocal is_terminating
+        if is_terminating and signal_number != signal.SIGALRM:
+            # A second SIGTERM would interrupt the cleanup.
+            return
         if signal_number == signal.SIGALRM and not is_terminating:
             print(f"error: the job has exceeded TIMEOUT_S={TIMEOUT_S}", file=sys.stderr)
         with suppress(ProcessLookupError):
-            is_overdue = is_terminating and signal_number == signal.SIGALRM
-            os.killpg(process.pid, signal.SIGKILL if is_overdue else signal.SIGTERM)
+            os.killpg(process.pid, signal.SIGKILL if is_terminating else signal.SIGTERM)
         is_terminating = True
         signal.alarm(TERMINATION_TIMEOUT_S)
 
