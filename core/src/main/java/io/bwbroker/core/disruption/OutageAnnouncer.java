@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Has the origins of the affected reservations told about outages and their withdrawals, in a few sweeps at a time. */
 final class OutageAnnouncer {
@@ -26,6 +27,10 @@ final class OutageAnnouncer {
     /** An empty {@code originId} stands for every origin. */
     @Immutable
     private record Task(Outage outage, String originId) {
+        boolean isOver(long nowS) {
+            return outage.hasWithdrawnAtS() || outage.getEndS() <= nowS;
+        }
+
         boolean concerns(Hold hold) {
             return Disruptions.isAffected(hold.getAllocation(), outage)
                     && (originId.isEmpty()
@@ -83,6 +88,7 @@ final class OutageAnnouncer {
     private final DomainState state;
     private final StoreReader reader;
     private final NoticeSender notices;
+    private final LongSupplier timeMs;
     private final Consumer<Outage> completionListener;
     private final Set<Task> waitingTasks = new LinkedHashSet<>();
     /** The sources of the notices of {@link #announceToHold}, so that many evicted ones cause one sweep. */
@@ -91,7 +97,13 @@ final class OutageAnnouncer {
     private int runningCount;
 
     /** {@code completionListener} receives each outage once every origin has recorded it. */
-    OutageAnnouncer(DomainState state, StoreReader reader, NoticeSender notices, Consumer<Outage> completionListener) {
+    OutageAnnouncer(
+            DomainState state,
+            StoreReader reader,
+            NoticeSender notices,
+            LongSupplier timeMs,
+            Consumer<Outage> completionListener) {
+        this.timeMs = timeMs;
         this.state = state;
         this.reader = reader;
         this.notices = notices;
@@ -125,16 +137,18 @@ final class OutageAnnouncer {
         }
     }
 
-    /** Outages that are in force go first, and withdrawn ones leave them a sweep. */
+    /** Outages that are in force or planned go first, and the others leave them a sweep. */
     private void startWaitingTasks() {
-        waitingTasks.removeIf(task -> !isCurrent(task));
+        Set<Outage> configured = Set.copyOf(state.getConfig().getMessage().getOutagesList());
+        waitingTasks.removeIf(task -> !task.outage.hasWithdrawnAtS() && !configured.contains(task.outage));
+        long nowS = timeMs.getAsLong() / 1000;
         while (!waitingTasks.isEmpty()) {
-            boolean withdrawn = waitingTasks.stream().allMatch(task -> task.outage.hasWithdrawnAtS());
-            if (runningCount >= MAX_RUNNING_COUNT - (withdrawn ? 1 : 0)) {
+            boolean over = waitingTasks.stream().allMatch(task -> task.isOver(nowS));
+            if (runningCount >= MAX_RUNNING_COUNT - (over ? 1 : 0)) {
                 return;
             }
             List<Task> tasks = waitingTasks.stream()
-                    .filter(task -> task.outage.hasWithdrawnAtS() == withdrawn)
+                    .filter(task -> task.isOver(nowS) == over)
                     .limit(MAX_OUTAGES_PER_SWEEP)
                     .toList();
             tasks.forEach(waitingTasks::remove);

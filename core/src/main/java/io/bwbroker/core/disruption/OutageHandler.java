@@ -4,6 +4,7 @@ import com.google.common.collect.EvictingQueue;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.state.ConfigChanges;
@@ -44,12 +45,21 @@ public final class OutageHandler {
         this.reader = reader;
         this.environment = environment;
         this.configChanges = configChanges;
-        this.announcer = new OutageAnnouncer(state, reader, notices, this::removeIfWithdrawn);
+        this.announcer =
+                new OutageAnnouncer(state, reader, notices, environment::getDomainTimeMs, this::removeIfWithdrawn);
     }
 
-    /** Announces every outage again, because an earlier leader may not have finished, and a recovery may have returned allocations. */
+    /**
+     * Announces the outages again, because an earlier leader may not have finished, and a recovery may have returned allocations. No origin
+     * credits one that has ended over a day ago. A withdrawn one leaves the configuration only after its announcement.
+     */
     public void resumeAnnouncements() {
-        announcer.announce(state.getConfig().getMessage().getOutagesList(), "");
+        long minEndS = environment.getDomainTimeMs() / 1000 - Disruptions.MAX_BACKDATING_S;
+        announcer.announce(
+                state.getConfig().getMessage().getOutagesList().stream()
+                        .filter(outage -> outage.hasWithdrawnAtS() || outage.getEndS() > minEndS)
+                        .toList(),
+                "");
     }
 
     /** A replacement that adds no load is admitted during an outage, whose sweep may have ended before {@code hold} was placed. */

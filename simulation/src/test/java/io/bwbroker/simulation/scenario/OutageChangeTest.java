@@ -10,6 +10,8 @@ import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.federation.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,6 +19,29 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What an origin learns when a carrier changes an outage. */
 class OutageChangeTest {
     private final FeedScenario feeds = new FeedScenario(1, true);
+
+    @Test
+    void newLeaderAnnouncesAnOutageInForceBeforeTheEndedOnes() {
+        WriteOffScenario chain = new WriteOffScenario();
+        chain.reserve("feed", chain.createRequest(-600));
+        long nowS = chain.getNowS();
+        for (int i = 0; i < 70; i++) {
+            chain.declareOutage("d3", "ended-" + i, "l2", nowS - 500 + i, nowS - 499 + i);
+        }
+        chain.declareOutage("d3", "cut", "d3-destination", nowS, nowS + 600);
+        List<String> announcedLinks = new ArrayList<>();
+        chain.base
+                .federation
+                .getNetwork()
+                .setInterceptor(envelope -> envelope.signal().getType() == Signal.Type.DISRUPTED
+                        && !announcedLinks.add(
+                                envelope.signal().getDisruptions(0).getLink()));
+
+        chain.base.getGroup("d3").electLeader(0);
+        chain.base.runForMs(5_000);
+
+        assertThat(announcedLinks).startsWith("d3-destination").contains("l2");
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
