@@ -58,7 +58,12 @@ record ReleaseSender(LeaderLog log, SignalSender sender) {
                 answer.setPresumerIndex(credited.getPresumerIndex());
             }
             Signal released = answer.build();
-            log.runWhenAllDurable(() -> sender.sendUpstream(local, released));
+            if (credited.getEarlierFiguresCount() > 0) {
+                // The answer ends the repetition, after which only the deposit can return the adjustment.
+                sender.runWhenDeposited(() -> sender.sendUpstream(local, released));
+            } else {
+                log.runWhenAllDurable(() -> sender.sendUpstream(local, released));
+            }
         }
     }
 
