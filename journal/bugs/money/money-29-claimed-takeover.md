@@ -1,4 +1,4 @@
-# money-29: a neighbour can claim a takeover that nobody can verify (open)
+# money-29: a neighbour can claim a takeover that nobody can verify (a proved limit)
 
 **Found by** a model reviewer of the third fix of [money-12](money-12-delayed-commit.md).
 
@@ -6,10 +6,10 @@
 
 **Cause.** The domains behind the last one that both paths share have no record of the replacement.
 
-**Why it stays open.** Take a run in which the replacement's commit is delayed for some time, and one in which the upstream neighbour invents it after that time. Every signal on the old path comes from that neighbour, so
+**Proof.** Take a run in which the replacement's commit is delayed for some time, and one in which the upstream neighbour invents it after that time. Every signal on the old path comes from that neighbour, so
 these domains see the same in both. They must refund in the first, or a second is charged twice. Any bound on the claim is a bound on the delay of a commit, which has none. A signature of the origin would not help, because the origin gains from the claim.
 
-**Test.** `CreditTest.expectedFailureClaimedReplacementOnAnotherPathBackdatesARefund`.
+**Test.** `CreditTest.claimedReplacementOnAnotherPathBackdatesARefundAndIsMarked`.
 
-**Promises.** It breaks M7, by which a domain uses no release time that is over 60 s from its clock, and so it stays in the README with that test. For a true replacement the same exception is deliberate:
+**Promises.** It breaks M7, by which a domain uses no release time that is over 60 s from its clock, and so `guarantees.md` states it as a limit. For a true replacement the same exception is deliberate:
 M7 would charge the delay twice, against B12 and M9. W11 already lets a neighbour invent a disruption, which credits more.

@@ -209,9 +209,9 @@ class ClockTest {
                 .contains(clocksStep ? "CONFLICT" : "Success");
     }
 
-    /** The known issue replica-5. The reservation has ended, so the change must succeed. */
+    /** A limit of the guarantees: the reservation has ended, but the same inputs follow from a step, after which it must be kept. */
     @Test
-    void expectedFailureDowntimeWithRebootLooksLikeAStepOfTheClocks() {
+    void downtimeWithRebootIsTreatedLikeAStepOfTheClocks() {
         assertThat(lowerCapacityAfterRestart(/* clocksStep= */ false, /* machinesBoot= */ true))
                 .asString()
                 .contains("CONFLICT");

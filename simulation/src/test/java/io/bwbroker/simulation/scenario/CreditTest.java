@@ -146,9 +146,9 @@ class CreditTest {
         assertThat(scenario.getNetMicros("d1", "old")).isCloseTo(scenario.computeUsageMicros("d1", 180), within(1L));
     }
 
-    /** money-29: d1 cannot tell this from a replacement whose {@code COMMIT} was delayed. */
+    /** A limit of the guarantees: d1 cannot tell this from a replacement whose {@code COMMIT} was delayed. */
     @Test
-    void expectedFailureClaimedReplacementOnAnotherPathBackdatesARefund() {
+    void claimedReplacementOnAnotherPathBackdatesARefundAndIsMarked() {
         removeTiers();
         Reservation feed = scenario.reserve("feed", scenario.createRequest(0));
         base.runForMs(1_800_000);
