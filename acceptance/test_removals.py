@@ -64,6 +64,20 @@ class SingleBorderTest(unittest.TestCase):
         wait_until("the link is removed", lambda: call_operator(self.origin, "DELETE", "links/ab").status == 200)
         self.assertEqual(self.origin.call_until_final("DELETE", "feed").status, 200)
 
+    def test_outage_that_is_declared_after_the_removal_is_credited(self):
+        feed = self.origin.call_until_final("PUT", "feed", BODY | {"duration_s": 2}).body
+        wait_until("the link is removed", lambda: call_operator(self.origin, "DELETE", "links/ab").status == 200)
+        self.publish_descriptor("a", "b")
+        former = self.cluster.domains["b"]
+
+        outage = {"link": "site-b", "start": feed["start"], "end": format_time(int(time.time()) + 3600)}
+        self.assertEqual(call_operator(former, "PUT", "outages/cut", outage).status, 200)
+
+        for domain, hop in zip((self.origin, former), feed["hops"]):
+            (credit,) = wait_until("the outage is credited", lambda: domain.read_listing("credits"))
+            self.assertEqual(credit["amount_micros"], hop["charge_micros"])
+            self.assertEqual(domain.read_listing("neighbours"), [])
+
     def test_link_beside_one_of_the_neighbour_stays_until_its_termination_has_arrived(self):
         owner = self.cluster.domains["b"]
         call_operator(owner, "PUT", "links/second", {"a": "a", "b": "b", "capacity_mbps": 1000})

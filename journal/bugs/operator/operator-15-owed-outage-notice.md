@@ -15,7 +15,12 @@ Storing each would add a log record in every transit domain to each impaired res
 history of changes (`RemovalTest.withdrawnOutageBlocksRemovalOnlyIfItIsOwed`). They count for a day after the reservation's end, because an origin that has lost the reservation would otherwise block the removal for good.
 If the origin is down for longer, the customer is credited, but the carriers beyond the border only once it has a link again.
 
-**What stays open.** A notice that has not reached the removing leader. That leader sees the same as if no outage had been declared, and an outage may be declared a day late, or its owner be down for any time.
-So no check at the removal can tell, and no signal crosses the border afterwards. Only keeping sessions with former neighbours could deliver it, which would undo the removal of a carrier.
+**Fourth fix.** A notice may not have reached the removing leader, which sees the same as if no outage had been declared. So no check at the removal can tell. Two options were left:
 
-**Test.** `RemovalTest.endedReservationBlocksRemovalUntilItsOutageIsCredited` and `relayedOutageNoticeBlocksRemoval`. The tester's script passes. `known-bugs/upgrade/removal_loses_credit_of_other_outage.py` now declares the outage after the removal.
+- Refuse the removal until a day after the last reservation's end, when no notice can earn a credit. That is complete, but every removal would wait a day.
+- Keep the session across the closed border for that day, and an hour for the release. This was taken. The earlier objection was that it would undo the removal of a carrier, but deleting the descriptor still ends the session at once.
+
+The leader logs the former neighbour with the change that closes the border. The release is presumed as before, and the former neighbour adopts it. A neighbour of the previous release keeps no such session.
+
+**Test.** `RemovalTest.endedReservationBlocksRemovalUntilItsOutageIsCredited` and `relayedOutageNoticeBlocksRemoval`, `AdjustmentTest.outageOfAFormerNeighbourIsCreditedAcrossTheClosedBorder`, and
+`test_outage_that_is_declared_after_the_removal_is_credited` in `acceptance/`, which replaces the expected failure.

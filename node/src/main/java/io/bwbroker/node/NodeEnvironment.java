@@ -137,7 +137,7 @@ final class NodeEnvironment implements BrokerEnvironment {
         configListener.run();
         if (!config.getDirectory().equals(directory)) {
             directory = config.getDirectory();
-            peers.setDirectory(directory);
+            peers.setDirectory(directory, config.getFormerNeighboursList());
         }
         // A follower also compiles the rules, so that requests do not wait for them when it becomes the leader.
         prepareRules(config.getTerms().getAdmission());

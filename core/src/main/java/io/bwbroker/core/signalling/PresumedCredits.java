@@ -27,12 +27,10 @@ record PresumedCredits(ReleaseRecorder recorder, FeatureLevels featureLevels, Co
 
     /** Writes the credit of {@code pending} with the downstream credits that the offers imply. */
     AttemptRecord presumeCredits(LocalAttempt local, AttemptRecord pending) {
-        return recorder.appendCredit(
-                local,
-                ReleaseStatuses.presumeCredit(pending)
-                        .setPresumerIndex(local.index())
-                        .build(),
-                createImpliedAnswer(pending));
+        AttemptRecord presumed = ReleaseStatuses.presumeCredit(pending)
+                .setPresumerIndex(local.index())
+                .build();
+        return notifyIfPresumed(local, recorder.appendCredit(local, presumed, createImpliedAnswer(pending)));
     }
 
     /** Returns the {@code RELEASED} of downstream domains that credit from the time and the disruptions of {@code pending}. */

@@ -181,7 +181,7 @@ record ReleaseHandler(
         }
     }
 
-    /** The owner of the last link has no allocation across a closed border, and no signal crosses it. */
+    /** The owner of the last link has no allocation across a closed border, and the former neighbour may never answer. */
     private boolean isBorderClosed(String domainId) {
         return !state.getConfig()
                 .getTopology()

@@ -1,20 +1,32 @@
 package io.bwbroker.core.state;
 
+import com.google.common.collect.Sets;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.config.ConfigEditor;
 import io.bwbroker.core.config.ConfigValidator;
+import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.ConfigChangeEntry;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.FormerNeighbour;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.Outage;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Appends changes of the configuration. */
 public record ConfigChanges(DomainState state, LeaderLog log, ClockGuard clockGuard, BrokerEnvironment environment) {
     private static final int SERIAL_SEQ_BITS = 30;
+
+    /** An origin credits a notice for a day after the reservation's end. The further hour is for the release. */
+    private static final long FORMER_SESSION_DURATION_S = Disruptions.MAX_BACKDATING_S + 3_600;
 
     /** Returns the seq of the change that has declared the outage with {@code serial}. */
     public static long getChangeSeq(long serial) {
@@ -62,10 +74,38 @@ public record ConfigChanges(DomainState state, LeaderLog log, ClockGuard clockGu
                         .setSeq(state.getHeader().getConfigChangeCount() + 1)
                         .setActor(actor)
                         .setChange(change)
+                        .addAllFormerNeighbours(listFormerNeighbours(change))
                         .setTimeMs(environment.getDomainTimeMs())));
         entry.runWhenDurable(() -> environment.logEvent(
                 "config_changed", "", change.getChangeCase().name().toLowerCase(Locale.ROOT) + " by " + actor));
         return entry;
+    }
+
+    /** Returns the former neighbours after {@code change}, or none unless it closes a border. */
+    private List<FormerNeighbour> listFormerNeighbours(ConfigChange change) {
+        DomainConfig config = state.getConfig().getMessage();
+        Set<String> neighbourIds = state.getConfig().getTopology().getNeighbours(state.getDomainId());
+        if (!change.hasRemoveLink()
+                && !neighbourIds.contains(change.getPutDescriptor().getId())) {
+            return List.of();
+        }
+        Topology changed = new Topology(
+                ConfigEditor.applyChange(state.getDomainId(), config, change).getDirectory());
+        Set<String> closedIds = Sets.difference(neighbourIds, changed.getNeighbours(state.getDomainId()));
+        long nowS = environment.getDomainTimeMs() / 1000;
+        return closedIds.isEmpty()
+                ? List.of()
+                : Stream.concat(
+                                config.getFormerNeighboursList().stream()
+                                        .filter(former ->
+                                                former.getSessionEndS() > nowS && !closedIds.contains(former.getId())),
+                                closedIds.stream()
+                                        .sorted()
+                                        .map(id -> FormerNeighbour.newBuilder()
+                                                .setId(id)
+                                                .setSessionEndS(nowS + FORMER_SESSION_DURATION_S)
+                                                .build()))
+                        .toList();
     }
 
     private void checkLoad(String linkId, long capacityMbps, long startS, long endS) {

@@ -19,6 +19,7 @@ import io.bwbroker.proto.BootstrapRecord;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.DecisionRecord;
 import io.bwbroker.proto.DelayedEvent;
+import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRecord;
@@ -366,8 +367,14 @@ record RecordApplier(
         header.setConfigChangeCount(
                 LedgerWriter.checkNextSeq("config change", entry.getSeq(), header.getConfigChangeCount()));
         transaction.insert(Table.CONFIG_CHANGE.createKey(entry.getSeq()), entry);
-        state.putConfig(
-                ConfigEditor.applyChange(state.getDomainId(), state.getConfig().getMessage(), entry.getChange()),
-                transaction);
+        DomainConfig config =
+                ConfigEditor.applyChange(state.getDomainId(), state.getConfig().getMessage(), entry.getChange());
+        if (entry.getFormerNeighboursCount() > 0) {
+            config = config.toBuilder()
+                    .clearFormerNeighbours()
+                    .addAllFormerNeighbours(entry.getFormerNeighboursList())
+                    .build();
+        }
+        state.putConfig(config, transaction);
     }
 }

@@ -29,6 +29,10 @@ final class NeighbourSessions implements Neighbours {
     private final Map<String, NeighbourDomain> domains = new HashMap<>();
     private final List<NeighbourDomain> unflushedDomains = new ArrayList<>();
     private Collection<NeighbourDomain> sortedDomains = List.of();
+
+    /** Of the former neighbours. Nothing new depends on those, so their states are not reported. */
+    private Map<String, Long> sessionEndTimesS = Map.of();
+
     private @Nullable NeighbourListener listener;
     private RequestHandler requestHandler =
             (_, _) -> CompletableFuture.failedFuture(new IOException("this node accepts no requests"));
@@ -80,6 +84,7 @@ final class NeighbourSessions implements Neighbours {
         Map<String, Boolean> states = new TreeMap<>();
         if (leaderTerm != NO_TERM) {
             domains.forEach((domainId, domain) -> states.put(domainId, domain.hasSession()));
+            states.keySet().removeAll(sessionEndTimesS.keySet());
         }
         return states;
     }
@@ -107,13 +112,27 @@ final class NeighbourSessions implements Neighbours {
         return domain == null ? null : domain.findEndpoint(name.node());
     }
 
-    void setNeighbours(Map<String, List<NodeAddress>> nodesByDomainId) {
+    /** {@code newSessionEndTimesS} has those of {@code nodesByDomainId} that are former neighbours. */
+    void setNeighbours(Map<String, List<NodeAddress>> nodesByDomainId, Map<String, Long> newSessionEndTimesS) {
+        sessionEndTimesS = newSessionEndTimesS;
         for (String domainId : nodesByDomainId.keySet()) {
             domains.computeIfAbsent(domainId, _ -> new NeighbourDomain(domainId, connector, this));
         }
         domains.forEach((domainId, domain) -> domain.setNodes(nodesByDomainId.getOrDefault(domainId, List.of())));
         domains.keySet().retainAll(nodesByDomainId.keySet());
         sortedDomains = List.copyOf(new TreeMap<>(domains).values());
+    }
+
+    /** Closes the sessions that end by {@code nowS}. */
+    void removeFormerNeighbours(long nowS) {
+        sessionEndTimesS.forEach((domainId, endS) -> {
+            NeighbourDomain domain = endS <= nowS ? domains.get(domainId) : null;
+            if (domain != null) {
+                domain.setNodes(List.of());
+                domains.remove(domainId);
+                sortedDomains = List.copyOf(new TreeMap<>(domains).values());
+            }
+        });
     }
 
     /** {@code term} is {@code NO_TERM} if this node does not lead. */

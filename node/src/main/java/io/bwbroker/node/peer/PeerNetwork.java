@@ -1,5 +1,6 @@
 package io.bwbroker.node.peer;
 
+import com.google.common.collect.Sets;
 import io.bwbroker.core.api.NeighbourListener;
 import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.node.config.NodeConfig;
@@ -8,6 +9,7 @@ import io.bwbroker.node.security.NodeIdentity;
 import io.bwbroker.node.security.PeerName;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainDescriptor;
+import io.bwbroker.proto.FormerNeighbour;
 import io.bwbroker.proto.NodeAddress;
 import io.bwbroker.raft.replica.GroupTransport;
 import io.bwbroker.raft.replica.NetworkProbe;
@@ -16,6 +18,7 @@ import io.netty.channel.ChannelFuture;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -89,15 +92,22 @@ public final class PeerNetwork implements AutoCloseable {
     }
 
     /** Applies new neighbours, addresses and CAs, to the {@link NodeIdentity} too, and drops peers that lost trust. */
-    public void setDirectory(Directory directory) {
+    public void setDirectory(Directory directory, List<FormerNeighbour> formerNeighbours) {
         identity.setDirectory(directory);
         Map<String, List<NodeAddress>> nodesByDomainId = new HashMap<>();
         for (DomainDescriptor descriptor : directory.getDomainsList()) {
             nodesByDomainId.put(descriptor.getId(), descriptor.getNodesList());
         }
         group.setDirectoryAddresses(nodesByDomainId.getOrDefault(domainId, List.of()));
-        nodesByDomainId.keySet().retainAll(new Topology(directory).getNeighbours(domainId));
-        neighbours.setNeighbours(nodesByDomainId);
+        Set<String> neighbourIds = new Topology(directory).getNeighbours(domainId);
+        Map<String, Long> sessionEndTimesS = new HashMap<>();
+        for (FormerNeighbour former : formerNeighbours) {
+            if (!neighbourIds.contains(former.getId()) && former.getSessionEndS() > System.currentTimeMillis() / 1000) {
+                sessionEndTimesS.put(former.getId(), former.getSessionEndS());
+            }
+        }
+        nodesByDomainId.keySet().retainAll(Sets.union(neighbourIds, sessionEndTimesS.keySet()));
+        neighbours.setNeighbours(nodesByDomainId, sessionEndTimesS);
         connector.acceptNeighbours();
     }
 
@@ -111,7 +121,7 @@ public final class PeerNetwork implements AutoCloseable {
         trustCheck.cancel(false);
         connector.close();
         group.close();
-        neighbours.setNeighbours(Map.of());
+        neighbours.setNeighbours(Map.of(), Map.of());
         neighbours.setLeaderTerm(NeighbourConnection.NO_TERM);
     }
 
@@ -121,6 +131,7 @@ public final class PeerNetwork implements AutoCloseable {
             fileReload = CompletableFuture.runAsync(identity::reloadFiles, RELOAD_THREADS);
         }
         group.closeUntrustedConnections();
+        neighbours.removeFormerNeighbours(System.currentTimeMillis() / 1000);
         neighbours.getSortedDomains().forEach(NeighbourDomain::closeUntrustedConnections);
     }
 

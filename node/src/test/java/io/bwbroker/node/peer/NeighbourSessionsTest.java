@@ -9,6 +9,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.protobuf.ByteString;
 import io.bwbroker.node.security.CertificateAuthority;
 import io.bwbroker.node.security.PeerName;
+import io.bwbroker.proto.Directory;
+import io.bwbroker.proto.FormerNeighbour;
 import io.bwbroker.proto.Signal;
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
@@ -195,6 +197,22 @@ class NeighbourSessionsTest extends PeerTestBase {
 
         leaderA.setDirectory(createDirectory(domainA.createDescriptor(), domainB.createDescriptor("a")));
         leaderA.waitForSession(leaderB);
+    }
+
+    @Test
+    void keepsUnreportedSessionWithFormerNeighbourUntilItsEnd() {
+        Directory withoutLinks = createDirectory(domainA.createDescriptor(), domainB.createDescriptor());
+        FormerNeighbour.Builder former = FormerNeighbour.newBuilder().setId("b").setSessionEndS(Long.MAX_VALUE);
+        leaderA.setDirectory(withoutLinks, former.build());
+
+        leaderA.sendSignal("b", createSignal(7));
+
+        TestPeer.waitUntil(() -> assertThat(leaderB.signals).contains(createSignal(7)));
+        assertThat(leaderA.hasSession("b")).isFalse();
+        leaderA.setDirectory(
+                withoutLinks,
+                former.setSessionEndS(System.currentTimeMillis() / 1000 + 2).build());
+        leaderB.waitForLastEvent("-a");
     }
 
     @Test

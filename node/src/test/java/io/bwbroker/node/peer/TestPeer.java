@@ -13,6 +13,7 @@ import io.bwbroker.node.security.NodeIdentity;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.Evidence;
+import io.bwbroker.proto.FormerNeighbour;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.raft.replica.GroupTransport;
 import io.bwbroker.raft.replica.Replica;
@@ -58,7 +59,7 @@ final class TestPeer implements AutoCloseable, NeighbourListener, GroupTransport
                     network.setFatalErrorHandler(fatalErrors::add);
                     network.getGroupTransport().setListener(this);
                     if (directory != null) {
-                        network.setDirectory(directory);
+                        network.setDirectory(directory, List.of());
                     }
                     return network.bind();
                 })
@@ -101,8 +102,8 @@ final class TestPeer implements AutoCloseable, NeighbourListener, GroupTransport
         runOnLoop(() -> network.setStatus(new Replica.Status(Replica.Role.FOLLOWER, term, -1, false)));
     }
 
-    void setDirectory(Directory directory) {
-        runOnLoop(() -> network.setDirectory(directory));
+    void setDirectory(Directory directory, FormerNeighbour... formerNeighbours) {
+        runOnLoop(() -> network.setDirectory(directory, List.of(formerNeighbours)));
     }
 
     boolean hasSession(String domainId) {

@@ -4,9 +4,13 @@ import static io.bwbroker.simulation.scenario.WriteOffScenario.CHAIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import io.bwbroker.core.config.ConfigEditor;
 import io.bwbroker.core.model.ledger.Adjustments;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.FormerNeighbour;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LedgerEntry;
@@ -176,6 +180,54 @@ class AdjustmentTest {
     }
 
     @Test
+    void adjustmentIsRepeatedIfItsDepositHasReachedNoWitness() {
+        Reservation shown = writeOffFromBothSides("d0", "d2", "d1");
+        Snapshot backup = base.createSnapshot("d3");
+        base.dropSignals("d2", "d3", Signal.Type.RELEASE);
+        scenario.restart("d1");
+        base.federation
+                .getNetwork()
+                .setBorderInterceptor(envelope -> envelope.from().equals("d3"));
+        base.federation.getNetwork().setInterceptor(_ -> false);
+        base.federation
+                .getScheduler()
+                .runUntil(() -> !scenario.listAdjustments("d3", "feed").isEmpty(), 10_000);
+        base.runForMs(50);
+        assertThat(scenario.listAdjustments("d3", "feed")).isNotEmpty();
+
+        base.restore("d3", backup);
+        base.federation.getNetwork().setBorderInterceptor(_ -> false);
+        base.startAndResume("d3");
+        base.runForMs(5_000);
+
+        assertConverged(shown);
+    }
+
+    @Test
+    void outageOfAFormerNeighbourIsCreditedAcrossTheClosedBorder() {
+        scenario.reserve("feed", scenario.createRequest(0).setDurationS(10));
+        long startS = scenario.getNowS();
+        base.runForMs(20_000);
+        base.changeConfig("d3", ConfigChange.newBuilder().setRemoveLink("l2"));
+        base.changeConfig(
+                "d2",
+                ConfigChange.newBuilder()
+                        .setPutDescriptor(ConfigEditor.getOwnDescriptor(
+                                "d3", getConfig("d3").getDirectory())));
+        assertThat(getConfig("d2").getFormerNeighboursList())
+                .extracting(FormerNeighbour::getId)
+                .containsExactly("d3");
+        assertThat(getConfig("d3").getFormerNeighbours(0).getSessionEndS()).isGreaterThan(scenario.getNowS() + 86_400);
+
+        scenario.declareOutage("d3", "cut", "d3-destination", startS - 60, startS + 3_600);
+        base.runForMs(10_000);
+
+        assertConverged(scenario.getReservation("feed"));
+        assertThat(CHAIN)
+                .allSatisfy(id -> assertThat(scenario.getNetMicros(id, "feed")).isZero());
+    }
+
+    @Test
     void restoredOriginStillShowsWhichCreditsArePresumed() {
         Snapshot backup = base.createSnapshot("d0");
         Reservation shown = writeOffFromBothSides("d1", "d3", "d2");
@@ -252,6 +304,15 @@ class AdjustmentTest {
         base.runForMs(30_000);
         scenario.writeOff(secondId, deadId);
         return scenario.getReservation("feed");
+    }
+
+    private DomainConfig getConfig(String domainId) {
+        return base.federation
+                .getDomain(domainId)
+                .getLeader()
+                .getBroker()
+                .getLocalView()
+                .getConfig();
     }
 
     private List<Envelope> recordPresumptions() {
