@@ -66,3 +66,5 @@ Markers and the slow-path rule alone took the race through one slow domain from 
 - **`OVERLOADED` was retried every 50 ms,** each time with an `ABORT` along the whole path. Five requests kept a slow domain 100 s behind, and so the quota full. The backoff now grows with the request's age.
 - **Markers are work too.** With up to 100 ms a signal, 24 of 60 seeds of the load run failed. Backing markers off, with the changes above, left 3 of 100, and in one of them markers were 57% of all messages.
   Their interval cannot exceed 4 s without risking the third promise, so the run now stops at 40 ms.
+- **A neighbour's feature level can be missing on one side only,** when `charge-drift` drops its evidence. That side then swallowed markers, and the backstop of one signal a second fell behind the losses.
+  A marker now proves its sender's level.

@@ -82,6 +82,10 @@ final class MarkerRelay implements PathMonitor.Transport {
             sender.logRejection(null, "a marker from " + neighbourId + ": the sender is not at that index of its path");
             return;
         }
+        // Its evidence may have been lost, and markers that never return leave the neighbour only its backstop.
+        if (!featureLevels.hasLevel(neighbourId, MIN_FEATURE_LEVEL)) {
+            featureLevels.setLevel(neighbourId, MIN_FEATURE_LEVEL);
+        }
         if (marker.getReleasesWaiting() && !marker.getReturning()) {
             announcedWaits.recordAnnouncement(neighbourId);
             if (index + 1 < domains.size()) {

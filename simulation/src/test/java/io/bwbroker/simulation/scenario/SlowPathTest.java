@@ -116,22 +116,10 @@ class SlowPathTest {
     @ParameterizedTest
     @ValueSource(strings = {"d1", "d2"})
     void repeatsByTimerTowardPreviousRelease(String oldDomainId) {
-        network.setBorderRewriter(envelope -> {
-            BorderMessage.Builder message = envelope.parseBorderMessage().toBuilder();
-            if (message.hasEvidence() && envelope.from().equals(oldDomainId)) {
-                message.getEvidenceBuilder().clearFeatureLevel();
-            }
-            return new Envelope(
-                    envelope.from(),
-                    envelope.to(),
-                    envelope.signal().toBuilder()
-                            .setBorderMessage(message.build().toByteString())
-                            .build());
-        });
-        scenario.crashLeader(oldDomainId);
-        scenario.runForMs(1_000);
+        hideFeatureLevel(oldDomainId);
         List<Envelope> markers = new ArrayList<>();
-        network.setMarkerInterceptor(envelope -> envelope.to().equals(oldDomainId) && markers.add(envelope));
+        network.setMarkerInterceptor(envelope ->
+                envelope.from().equals(oldDomainId) || (envelope.to().equals(oldDomainId) && markers.add(envelope)));
         scenario.dropSignals(envelope -> envelope.matches("d1", "d2", Signal.Type.HOLD));
         ClientCall<Reservation> call = scenario.reserve("r", 1);
         scenario.dropTypes();
@@ -139,6 +127,18 @@ class SlowPathTest {
 
         assertThat(call.getValue().getPhase()).isEqualTo(Reservation.Phase.CONFIRMED);
         assertThat(markers).isEmpty();
+    }
+
+    @Test
+    void returnsMarkerOfNeighbourWhoseLevelWasLost() {
+        hideFeatureLevel("d0");
+        scenario.dropTypes(Signal.Type.HOLD);
+        ClientCall<Reservation> call = scenario.reserve("r", 1);
+        scenario.dropTypes();
+        scenario.runForMs(400);
+
+        assertThat(call.isAnswered()).isTrue();
+        assertThat(call.getValue().getPhase()).isEqualTo(Reservation.Phase.CONFIRMED);
     }
 
     @Test
@@ -179,6 +179,23 @@ class SlowPathTest {
         deliverMarker(List.of("d0", "d1", "d2"));
         deliverMarker(List.of("d0", "d1", "unknown"));
         assertThat(receiverIds).containsExactly("d2", "d0");
+    }
+
+    private void hideFeatureLevel(String domainId) {
+        network.setBorderRewriter(envelope -> {
+            BorderMessage.Builder message = envelope.parseBorderMessage().toBuilder();
+            if (message.hasEvidence() && envelope.from().equals(domainId)) {
+                message.getEvidenceBuilder().clearFeatureLevel();
+            }
+            return new Envelope(
+                    envelope.from(),
+                    envelope.to(),
+                    envelope.signal().toBuilder()
+                            .setBorderMessage(message.build().toByteString())
+                            .build());
+        });
+        scenario.crashLeader(domainId);
+        scenario.runForMs(1_000);
     }
 
     private void deliverMarker(List<String> domains) {
