@@ -1,7 +1,6 @@
 """Checks the JUnit reports of a job, and prints the results of the jobs and stages."""
 
 import shutil
-import subprocess
 from collections import Counter, defaultdict
 from xml.etree import ElementTree
 
@@ -40,7 +39,7 @@ class Report:
         details = f"{run.duration_s:.0f} s, cpu_s={run.cpu_s:.0f}, {cores}" + f", tests={len(tests)}" * bool(tests)
         print(f"[{run.start_s + run.duration_s:4.0f} s] {run.status:7} {run.job.name} ({details})")
         if run.status != Status.PASSED:
-            subprocess.run(["tail", "-n", str(LOG_TAIL_LINE_COUNT), run.log_file])
+            print(*run.log_file.read_text(errors="replace").splitlines()[-LOG_TAIL_LINE_COUNT:], sep="\n")
         if run.status != Status.FAILED:
             shutil.rmtree(run.directory, ignore_errors=True)
 
