@@ -15,9 +15,17 @@ Every neighbour stored every deposit and position forever, and a restart waited 
 | --- | --- |
 | Ship the whole log to two neighbours | It makes a restore exact, but a prototype cost the kickoff 10% more cores and 13% more entries. It needs the same witnesses, so it can still follow. |
 | Keep all neighbours, and trim them | It ends the full quota, but neither the entries nor the wait. |
-| Up to three witnesses with intersecting quorums | Chosen. The refusal at the hub costs 11 entries in the simulation (`WitnessTest`). |
+| Up to three witnesses with intersecting quorums | Chosen. The refusal at the hub costs 8 or 9 entries in the simulation (`WitnessTest`). |
 
 With two witnesses, the answer could wait for both and the restart for one. Then a dead witness could never be dropped safely, since that needs a write quorum of the old set.
+
+On nodes, with other work at a load average of about 50 on 32 vCPUs, one run each:
+
+| Case | Before | After |
+| --- | --- | --- |
+| Slowest local booking while the only neighbour catches up with 80,000 reservations, 80 ms away | 30 s | 1.8 s |
+| Slowest call while that neighbour's disk hangs | 503 | 2.1 s |
+| Suspended after a crash of two of three nodes, beside a dead neighbour | 9 of 30 | 0 of 8 |
 
 ## What the model changed
 

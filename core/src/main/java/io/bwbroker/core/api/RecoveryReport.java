@@ -32,7 +32,7 @@ public record RecoveryReport(
         List<String> blockedLinks) {
     public enum State {
         SERVING,
-        /** All nodes have restarted, and a neighbour has not vouched for the state. */
+        /** All nodes have restarted, and a neighbour has not attested the state. */
         AWAITING_NEIGHBOUR,
         RECOVERING,
         AWAITING_RESUME

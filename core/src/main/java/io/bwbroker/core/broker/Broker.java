@@ -30,8 +30,8 @@ import io.bwbroker.core.origin.flow.DepositBarrier;
 import io.bwbroker.core.origin.flow.PendingCalls;
 import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.recovery.CallGuard;
+import io.bwbroker.core.recovery.RecoveryManager;
 import io.bwbroker.core.recovery.RecoveryPhase;
-import io.bwbroker.core.recovery.RollbackGuard;
 import io.bwbroker.core.recovery.StartupGate;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.signalling.SessionTable;
@@ -79,7 +79,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             Scheduler scheduler,
             ClockGuard clockGuard,
             PendingCalls calls,
-            RollbackGuard recovery,
+            RecoveryManager recovery,
             Witnesses witnesses,
             CallGuard guard,
             Participant participant,
@@ -195,12 +195,12 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                                     .setMacKeyLow(environment.createSecret())))
                     .markAwaited();
         }
-        RollbackGuard.dropOwnHoldsIfSuspended(state, log);
+        RecoveryManager.dropOwnHoldsIfSuspended(state, log);
         SignalFilter filter = (local, signal, active) ->
                 Objects.requireNonNull(leadership, "not the leader").recovery.interceptSignal(local, signal, active);
         Origin origin = new Origin(
                 state, log, reader, scheduler, clockGuard, environment, options, filter, sessions.getFeatureLevels());
-        RollbackGuard recovery = new RollbackGuard(
+        RecoveryManager recovery = new RecoveryManager(
                 state,
                 log,
                 reader,

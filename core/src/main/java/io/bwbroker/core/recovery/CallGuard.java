@@ -212,7 +212,7 @@ public final class CallGuard {
         return state.getDomainId()
                 + (gate.isClosed()
                         ? " has restarted, and serves nothing until each neighbour in " + gate.listAwaitedNeighbours()
-                                + " vouches for its data or its operator runs `carrier resume`"
+                                + " attests its data or its operator runs `carrier resume`"
                         : recovery.getPhase().precedes(RecoveryPhase.RECOVERED)
                                 ? " admits nothing until it has recovered lost data (suspended-after-restore)"
                                 : " has recovered lost data, and admits nothing until its operator runs `carrier resume` (suspended-after-restore)");

@@ -12,7 +12,7 @@ import io.bwbroker.proto.Signal;
 
 /**
  * Forwards the {@code COMMIT} of an attempt that this recovering domain has lost, so that the downstream holds do not wait for its
- * scan. The scan still adopts the attempt, and only then is {@code COMMITTED} relayed. The relay keeps no state, and is repeated with the {@code COMMIT}.
+ * scan. The scan still imports the attempt, and only then is {@code COMMITTED} relayed. The relay keeps no state, and is repeated with the {@code COMMIT}.
  */
 record CommitRelay(
         LeaderLog log, BorderChannel channel, BorderRecords records, DomainRecovery recovery, CommitTracer tracer) {

@@ -38,7 +38,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The authentic records that cannot be adopted yet, because they depend on another record or do not fit. They are rows of the
+ * The authentic records that cannot be imported yet, because they depend on another record or do not fit. They are rows of the
  * store, and are retried in passes. Meanwhile the domain sells nothing on their links, and does not reuse their request IDs.
  */
 final class DeferredRecords {
@@ -83,14 +83,14 @@ final class DeferredRecords {
 
     private final LeaderLog log;
     private final BorderRecords records;
-    private final Function<VerifiedRecord, @Nullable Obstacle> adopter;
+    private final Function<VerifiedRecord, @Nullable ImportFailure> importer;
     private final Sweep<DeferredRecord> sweep;
 
     /** Covers every row, and may cover some that are gone. */
     private Summary summary = new Summary();
     /** Covers the rows that the running pass has kept, and those added since it began. Null between passes. */
     private @Nullable Summary passSummary;
-    /** Whether a record may have become adoptable since the last pass began. */
+    /** Whether a record may have become importable since the last pass began. */
     private boolean changed = true;
 
     private boolean settled;
@@ -105,10 +105,10 @@ final class DeferredRecords {
             DomainState state,
             StoreReader reader,
             BorderRecords records,
-            Function<VerifiedRecord, @Nullable Obstacle> adopter) {
+            Function<VerifiedRecord, @Nullable ImportFailure> importer) {
         this.log = reader.log();
         this.records = records;
-        this.adopter = adopter;
+        this.importer = importer;
         sweep = new Sweep<>(reader, () -> DeferredRecords::readPage, this::retryRecord);
         sweep.setCompletionListener(this::finishPass);
         RecoveryState stored = state.getHeader().getRecovery();
@@ -192,12 +192,12 @@ final class DeferredRecords {
                 .addAllBlockedLinks(summary.blockedLinks.values());
     }
 
-    /** Returns whether a whole pass since {@link #markUnblocked} has adopted nothing. */
+    /** Returns whether a whole pass since {@link #markUnblocked} has imported nothing. */
     boolean isDrained() {
         return drained || isEmpty();
     }
 
-    /** An obstacle of the stored records may have ended. */
+    /** A failure of the stored records may have ended. */
     void markUnblocked() {
         unblocked = true;
         drained = false;
@@ -210,8 +210,8 @@ final class DeferredRecords {
     }
 
     /** {@code verified} is the result of verifying {@code record}. */
-    void adoptOrDefer(String neighbourId, BorderRecord record, VerifiedRecord verified) {
-        if (adopter.apply(verified) != null) {
+    void importOrDefer(String neighbourId, BorderRecord record, VerifiedRecord verified) {
+        if (importer.apply(verified) != null) {
             ByteString key = createKey(neighbourId, verified.local());
             DeferredRecord previous = findRow(key);
             if (previous == null || previous.getRecord().getReleaseReceiptsCount() < record.getReleaseReceiptsCount()) {
@@ -254,8 +254,8 @@ final class DeferredRecords {
 
     private void retryRecord(DeferredRecord row) {
         VerifiedRecord record = verifyRow(records, row);
-        Obstacle obstacle = adopter.apply(record);
-        if (obstacle == null) {
+        ImportFailure failure = importer.apply(record);
+        if (failure == null) {
             log.append(LogRecord.newBuilder()
                     .setDeferredRecord(DeferredRecord.newBuilder().setKey(row.getKey())));
             markUnblocked();
@@ -265,9 +265,9 @@ final class DeferredRecords {
         addRecord(pass, row.getNeighbour(), record);
         pass.addRecentRecord(record.local().getUpstreamDomain(), record);
         pass.addRecentRecord(record.local().getDownstreamDomain(), record);
-        List<Conflict> reported = obstacle.isConflict() ? pass.conflicts : pass.dependents;
+        List<Conflict> reported = failure.isConflict() ? pass.conflicts : pass.dependents;
         if (reported.size() < MAX_REPORTED_COUNT) {
-            reported.add(new Conflict(record.local().getReservationId(), row.getNeighbour(), obstacle.detail()));
+            reported.add(new Conflict(record.local().getReservationId(), row.getNeighbour(), failure.detail()));
         }
     }
 

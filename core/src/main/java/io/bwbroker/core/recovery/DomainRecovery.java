@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Scans the neighbours that the replicated {@code RecoveryState} does not list as recovered, and ends the suspension. */
 final class DomainRecovery {
-    /** One page is adopted while the previous one replicates, however many neighbours send. */
+    /** One page is imported while the previous one replicates, however many neighbours send. */
     private static final int MAX_REPLICATING_PAGE_COUNT = 2;
 
     private final DomainState state;
@@ -46,8 +46,8 @@ final class DomainRecovery {
     private final BrokerEnvironment environment;
     private final BorderChannel channel;
     private final BorderRecords records;
-    private final RecordAdopter adopter;
-    private final DepositAdopter deposits;
+    private final RecordImporter importer;
+    private final DepositImporter deposits;
     private final DeferredRecords deferred;
     private final NeighbourDirectory directory;
     private final MissingDeposits missingDeposits;
@@ -59,14 +59,14 @@ final class DomainRecovery {
     private final List<Runnable> admissionActions = new ArrayList<>();
     private int replicatingPageCount;
 
-    /** {@code progressListener} runs whenever records may have been adopted, or the state may have changed. */
+    /** {@code progressListener} runs whenever records may have been imported, or the state may have changed. */
     DomainRecovery(
             DomainState state,
             StoreReader reader,
             BorderChannel channel,
             BorderRecords records,
-            RecordAdopter adopter,
-            DepositAdopter deposits,
+            RecordImporter importer,
+            DepositImporter deposits,
             NeighbourDirectory directory,
             StartupGate gate,
             Runnable progressListener) {
@@ -79,11 +79,11 @@ final class DomainRecovery {
         this.environment = channel.environment();
         this.channel = channel;
         this.records = records;
-        this.adopter = adopter;
+        this.importer = importer;
         this.deposits = deposits;
         this.progressListener = progressListener;
         missingDeposits = new MissingDeposits(log, records.sealer(), directory.sessions(), directory.witnesses());
-        deferred = new DeferredRecords(state, reader, records, this::tryAdoption);
+        deferred = new DeferredRecords(state, reader, records, this::tryImport);
         progressCheck = scheduler.createPeriodicCheck(this::checkProgress);
         getState()
                 .getScansList()
@@ -146,7 +146,7 @@ final class DomainRecovery {
         return deferred.listRecentRecords(neighbourId);
     }
 
-    /** Returns whether a scan may still return a lost record, so that this domain cannot vouch for a neighbour. */
+    /** Returns whether a scan may still return a lost record, so that this domain cannot attest a neighbour. */
     boolean lacksRecords() {
         return !deferred.isSettled()
                 || !listAwaitedNeighbours().stream().map(this::getScan).allMatch(NeighbourScan::isComplete);
@@ -387,31 +387,31 @@ final class DomainRecovery {
     }
 
     /** Returns false if this domain may lack {@code record}, and cannot verify it. */
-    private boolean adoptRecord(String neighbourId, BorderRecord received) {
-        BorderRecord record = records.addMissingReceipt(received, adopter.log());
+    private boolean importRecord(String neighbourId, BorderRecord received) {
+        BorderRecord record = records.addMissingReceipt(received, importer.log());
         if (record.hasDepositChunk()) {
             return directory.witnesses().isAbandoned(record.getDepositChunk())
-                    || deposits.adoptChunk(record.getDepositChunk(), local -> adoptRecord(neighbourId, local));
+                    || deposits.importChunk(record.getDepositChunk(), local -> importRecord(neighbourId, local));
         }
-        if (adopter.isKnown(record)) {
-            return !adopter.lacksUnsignedRelease(record, neighbourId);
+        if (importer.isKnown(record)) {
+            return !importer.lacksUnsignedRelease(record, neighbourId);
         }
         VerifiedRecord verified = records.verifyRecord(record, neighbourId);
         if (verified != null) {
-            deferred.adoptOrDefer(neighbourId, record, verified);
-            deposits.adoptLocalSiblings(verified, local -> adoptRecord(neighbourId, local));
+            deferred.importOrDefer(neighbourId, record, verified);
+            deposits.importLocalSiblings(verified, local -> importRecord(neighbourId, local));
         }
         return verified != null;
     }
 
-    private @Nullable Obstacle tryAdoption(VerifiedRecord record) {
-        return adopter.adoptRecord(record, listUnscannedNeighbours(), standsAlone(record));
+    private @Nullable ImportFailure tryImport(VerifiedRecord record) {
+        return importer.importRecord(record, listUnscannedNeighbours(), standsAlone(record));
     }
 
     /** The {@code RELEASE} of {@code local} has arrived, which ends a conflict of its deferred record. The next pass deletes that row. */
-    void adoptForRelease(LocalAttempt local) {
+    void importForRelease(LocalAttempt local) {
         for (VerifiedRecord record : deferred.listRecords(local)) {
-            adopter.adoptFreedRecord(record, listUnscannedNeighbours(), standsAlone(record));
+            importer.importFreedRecord(record, listUnscannedNeighbours(), standsAlone(record));
         }
     }
 
@@ -504,7 +504,7 @@ final class DomainRecovery {
                 state,
                 reader,
                 channel,
-                record -> adoptRecord(progress.getNeighbour(), record),
+                record -> importRecord(progress.getNeighbour(), record),
                 this::getDepth,
                 progress);
     }

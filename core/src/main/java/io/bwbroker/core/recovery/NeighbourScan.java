@@ -61,7 +61,7 @@ final class NeighbourScan {
     private final StoreReader reader;
     private final LeaderLog log;
     private final BorderChannel channel;
-    private final Predicate<BorderRecord> adopter;
+    private final Predicate<BorderRecord> importer;
     private final IntSupplier ownDepth;
     private final String neighbourId;
     private final ScanProgress.Builder progress;
@@ -72,12 +72,12 @@ final class NeighbourScan {
     private @Nullable Request openRequest;
     private boolean checksumDiffered;
 
-    /** {@code adopter} returns false for a record that it cannot verify. */
+    /** {@code importer} returns false for a record that it cannot verify. */
     NeighbourScan(
             DomainState state,
             StoreReader reader,
             BorderChannel channel,
-            Predicate<BorderRecord> adopter,
+            Predicate<BorderRecord> importer,
             IntSupplier ownDepth,
             ScanProgress progress) {
         this.ownDepth = ownDepth;
@@ -85,7 +85,7 @@ final class NeighbourScan {
         this.reader = reader;
         this.log = reader.log();
         this.channel = channel;
-        this.adopter = adopter;
+        this.importer = importer;
         this.neighbourId = progress.getNeighbour();
         this.progress = progress.toBuilder();
     }
@@ -238,7 +238,7 @@ final class NeighbourScan {
         long maxAppendedBytes = log.getAppendedBytes() + LeaderLog.MAX_BATCH_BYTES;
         for (BorderRecord record : page.getRecordsList()) {
             if (log.getAppendedBytes() >= maxAppendedBytes) {
-                // The neighbour repeats the page after a round of replication. An adopted record then appends nothing.
+                // The neighbour repeats the page after a round of replication. An imported record then appends nothing.
                 progress.clear().mergeFrom(before);
                 if (openRequest != null) {
                     openRequest.cancel();
@@ -247,7 +247,7 @@ final class NeighbourScan {
                 ensureRequested();
                 return;
             }
-            if (!adopter.test(record)) {
+            if (!importer.test(record)) {
                 addUnverifiedRecord(record);
             }
         }

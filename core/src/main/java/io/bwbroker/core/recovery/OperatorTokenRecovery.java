@@ -24,7 +24,7 @@ record OperatorTokenRecovery(ConfigChanges changes, ReceiptSealer sealer) {
     }
 
     /** Makes the operator tokens those of the lost {@code position}. A change that the operator has made since then stands. */
-    void adoptTokens(LogCounters position) {
+    void importTokens(LogCounters position) {
         OperatorTokens tokens = sealer.openTokens(position.getOperatorTokens());
         if (tokens == null) {
             return;

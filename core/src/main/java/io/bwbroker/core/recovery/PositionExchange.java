@@ -121,7 +121,7 @@ final class PositionExchange {
             ConfigChangeEntry entry = findConfigChange(seq);
             if (entry != null
                     && !entry.getChange().hasRemoveOutage()
-                    && !entry.getActor().equals(RollbackGuard.RESTORE_ACTOR)) {
+                    && !entry.getActor().equals(RecoveryManager.RESTORE_ACTOR)) {
                 lastConfigChange = entry;
                 break;
             }

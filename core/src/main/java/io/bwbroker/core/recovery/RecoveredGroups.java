@@ -95,7 +95,7 @@ final class RecoveredGroups {
         Attempt attempt = record.local().attempt();
         ByteString ownKey = StoreKeys.createReservationKey(attempt.getCustomer(), attempt.getRequestId());
         waitingKeys.add(ownKey);
-        // A revision that is adopted after a later change of its feed would set the wrong intent.
+        // A revision that is imported after a later change of its feed would set the wrong intent.
         boolean waits = !record.isReleased()
                 && !record.receipt().getReservation().hasIntent()
                 && !unscannedNeighbours.isEmpty()

@@ -25,7 +25,7 @@ final class RecoverySignalFilter implements SignalFilter {
     private static final long PRECAUTIONARY_TRACE_PERIOD_MS = 3000;
 
     private final BorderRecords records;
-    private final RecordAdopter adopter;
+    private final RecordImporter importer;
     private final DomainRecovery recovery;
     private final RollbackDetector detector;
     private final CallGuard calls;
@@ -43,7 +43,7 @@ final class RecoverySignalFilter implements SignalFilter {
 
     RecoverySignalFilter(
             BorderRecords records,
-            RecordAdopter adopter,
+            RecordImporter importer,
             DomainRecovery recovery,
             RollbackDetector detector,
             CallGuard calls,
@@ -55,7 +55,7 @@ final class RecoverySignalFilter implements SignalFilter {
             SessionTable sessions) {
         this.sessions = sessions;
         this.records = records;
-        this.adopter = adopter;
+        this.importer = importer;
         this.recovery = recovery;
         this.detector = detector;
         this.calls = calls;
@@ -64,10 +64,10 @@ final class RecoverySignalFilter implements SignalFilter {
         this.siblings = siblings;
         this.releases = releases;
         this.lostAttempts = lostAttempts;
-        log = adopter.log();
-        environment = adopter.environment();
-        participant = adopter.participant();
-        groups = adopter.groups();
+        log = importer.log();
+        environment = importer.environment();
+        participant = importer.participant();
+        groups = importer.groups();
     }
 
     @Override
@@ -96,7 +96,7 @@ final class RecoverySignalFilter implements SignalFilter {
             return true;
         }
         if (recovery.isDeferred(local)) {
-            recovery.adoptForRelease(local);
+            recovery.importForRelease(local);
         }
         return false;
     }
@@ -192,7 +192,7 @@ final class RecoverySignalFilter implements SignalFilter {
         List<String> firstHops = receipt.getGroup().getFirstHopsList();
         boolean found = calls.getGate().listAwaitedNeighbours().stream()
                         .anyMatch(id -> !calls.getGate().hasEvidence(id) && firstHops.contains(id))
-                && adopter.reservations().isUndecided(local);
+                && importer.reservations().isUndecided(local);
         for (String neighbourId : recovery.isSuspended() ? recovery.getNeighbours() : Set.<String>of()) {
             boolean awaited = recovery.awaitsFirstScan(neighbourId)
                     && (firstHops.isEmpty() || firstHops.contains(neighbourId) || sessions.isConnected(neighbourId));
@@ -226,7 +226,7 @@ final class RecoverySignalFilter implements SignalFilter {
         if (record.local().isOrigin() || participant.findHold(record.local()) == null) {
             detector.examineRecord(neighbourId, record);
         } else {
-            adopter.adoptRecord(record, recovery.listUnscannedNeighbours(), /* standsAlone= */ false);
+            importer.importRecord(record, recovery.listUnscannedNeighbours(), /* standsAlone= */ false);
             tracer.reportCommit(record.local());
         }
     }

@@ -18,7 +18,7 @@ import java.util.Set;
 final class ReleaseSearch {
     private final BorderChannel channel;
     private final BorderRecords records;
-    private final RecordAdopter adopter;
+    private final RecordImporter importer;
     private final DomainRecovery recovery;
     private final CommitTracer tracer;
 
@@ -28,12 +28,12 @@ final class ReleaseSearch {
     ReleaseSearch(
             BorderChannel channel,
             BorderRecords records,
-            RecordAdopter adopter,
+            RecordImporter importer,
             DomainRecovery recovery,
             CommitTracer tracer) {
         this.channel = channel;
         this.records = records;
-        this.adopter = adopter;
+        this.importer = importer;
         this.recovery = recovery;
         this.tracer = tracer;
     }
@@ -46,7 +46,7 @@ final class ReleaseSearch {
         ByteString attempt = local.context().getReplacedAttempt();
         Set<String> awaitedIds = Sets.difference(
                 recovery.listUnscannedNeighbours(), answeredIdsByAttempt.getOrDefault(attempt, Set.of()));
-        if (!adopter.replacements().mayLackRelease(local.context(), awaitedIds)) {
+        if (!importer.replacements().mayLackRelease(local.context(), awaitedIds)) {
             return false;
         }
         answeredIdsByAttempt.putIfAbsent(attempt, new HashSet<>());
@@ -61,15 +61,16 @@ final class ReleaseSearch {
         return true;
     }
 
-    /** Adopts the release in {@code received}, if that answers a query and has one. */
+    /** Imports the release in {@code received}, if that answers a query and has one. */
     void onRecord(String neighbourId, BorderRecord received) {
         Set<String> answeredIds = answeredIdsByAttempt.get(received.getAttempt());
         if (answeredIds == null || !recovery.awaitsFirstScan(neighbourId)) {
             return;
         }
-        VerifiedRecord record = records.verifyRecord(records.addMissingReceipt(received, adopter.log()), neighbourId);
+        VerifiedRecord record = records.verifyRecord(records.addMissingReceipt(received, importer.log()), neighbourId);
         if (record != null
-                && adopter.adoptRecord(record, recovery.listUnscannedNeighbours(), /* standsAlone= */ false) == null) {
+                && importer.importRecord(record, recovery.listUnscannedNeighbours(), /* standsAlone= */ false)
+                        == null) {
             answeredIds.add(neighbourId);
         }
     }

@@ -27,8 +27,8 @@ final class RollbackDetector {
     private final PositionExchange positions;
     private final StartupGate gate;
     private final DomainRecovery recovery;
-    private final RecordAdopter adopter;
-    private final DepositAdopter deposits;
+    private final RecordImporter importer;
+    private final DepositImporter deposits;
     private final Witnesses witnesses;
     private final NeighbourDirectory neighbours;
     private final OperatorTokenRecovery tokens;
@@ -42,8 +42,8 @@ final class RollbackDetector {
             PositionExchange positions,
             StartupGate gate,
             DomainRecovery recovery,
-            RecordAdopter adopter,
-            DepositAdopter deposits,
+            RecordImporter importer,
+            DepositImporter deposits,
             Witnesses witnesses,
             NeighbourDirectory neighbours,
             OperatorTokenRecovery tokens,
@@ -55,7 +55,7 @@ final class RollbackDetector {
         this.positions = positions;
         this.gate = gate;
         this.recovery = recovery;
-        this.adopter = adopter;
+        this.importer = importer;
         this.deposits = deposits;
         this.witnesses = witnesses;
         this.neighbours = neighbours;
@@ -111,20 +111,21 @@ final class RollbackDetector {
                 Iterables.limit(evidence.getRecordsList(), RecentAttemptRecords.MAX_ATTEMPT_RECORD_COUNT),
                 Iterables.limit(evidence.getDeferredRecordsList(), RecentAttemptRecords.MAX_ATTEMPT_RECORD_COUNT))) {
             if (examineRecord(
-                    neighbourId, records.verifyRecord(records.addMissingReceipt(record, adopter.log()), neighbourId))) {
+                    neighbourId,
+                    records.verifyRecord(records.addMissingReceipt(record, importer.log()), neighbourId))) {
                 return;
             }
         }
         neighbours.sessions().markHeard(neighbourId);
         gate.addEvidence(neighbourId, evidence);
-        openGateIfVouched();
+        openGateIfAttested();
         witnesses.getSelector().reviewWitnesses();
         if (position.getEpoch() != 0) {
             witnesses.getReplicator().updateFormerWitness(neighbourId, position.getWitnesses());
         }
     }
 
-    void openGateIfVouched() {
+    void openGateIfAttested() {
         if (gate.advanceState()) {
             gateListener.run();
         }
@@ -161,7 +162,7 @@ final class RollbackDetector {
             positions.startEpoch(position.getEpoch() + 1);
         }
         if (lostConfigVersion > 0 && (newLoss || isLostInRollback(position))) {
-            tokens.adoptTokens(position);
+            tokens.importTokens(position);
         }
         if (restarts) {
             restartSuspended(neighbourId, "", "log position", lostConfigVersion, formerNeighbourIds, newLoss);
@@ -182,7 +183,7 @@ final class RollbackDetector {
         if (record == null
                 || recovery.isPending(neighbourId)
                 || recovery.isDeferred(record.local())
-                || !adopter.provesLoss(record, neighbourId)) {
+                || !importer.provesLoss(record, neighbourId)) {
             return false;
         }
         // A neighbour could otherwise suspend the domain again and again with votes that an earlier loss has left it.
@@ -214,7 +215,7 @@ final class RollbackDetector {
                         "rollback_detected",
                         reservationId,
                         neighbourId + " has this domain's signature on a lost " + subject);
-        adopter.participant().dropUnansweredHolds();
+        importer.participant().dropUnansweredHolds();
         recovery.suspendAdmission(lostConfigVersion, isRollback);
         recovery.recordLostNeighbours(formerNeighbourIds);
         neighbours.sessions().markHeard(neighbourId);

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a recovering neighbour the deposits and the records of their border that it may lack, one page at a time. The deferred records come first, so
- * that one which is adopted during the scan is not missed. The cursor stays here,
+ * that one which is imported during the scan is not missed. The cursor stays here,
  * because it would reveal the traffic of other borders.
  */
 public final class ScanResponder {

@@ -17,7 +17,7 @@ import java.util.Set;
 
 /**
  * Delays the calls of a domain whose nodes have all restarted, until a quorum of the witnesses and every neighbour that is neither absent nor
- * written off have vouched for its state, or the operator has. Each neighbour knows only its own border. The gate has no timeout.
+ * written off have attested its state, or the operator has. Each neighbour knows only its own border. The gate has no timeout.
  */
 public final class StartupGate {
     private final LeaderLog log;
@@ -28,7 +28,7 @@ public final class StartupGate {
     private final NeighbourDirectory neighbours;
 
     /** The neighbours whose latest evidence is complete and shows no loss. */
-    private final Set<String> vouchingIds = new HashSet<>();
+    private final Set<String> attestingIds = new HashSet<>();
 
     /** The latest {@code BorderStatus.depth} of each neighbour whose evidence shows no loss. */
     private final Map<String, Integer> depthsByNeighbour = new HashMap<>();
@@ -85,7 +85,7 @@ public final class StartupGate {
         }
         Set<String> witnessIds = listAwaitedWitnesses();
         return neighbours.getNeighbours().stream()
-                .filter(id -> !vouchingIds.contains(id)
+                .filter(id -> !attestingIds.contains(id)
                         && !neighbours.isWrittenOff(id)
                         && (!neighbours.witnesses().isAbsent(id) || witnessIds.contains(id)))
                 .toList();
@@ -99,7 +99,7 @@ public final class StartupGate {
         return depthsByNeighbour.containsKey(neighbourId);
     }
 
-    /** Returns this gate's bound for {@code BorderStatus.depth}. A recovering neighbour needs it to grow before it can vouch. */
+    /** Returns this gate's bound for {@code BorderStatus.depth}. A recovering neighbour needs it to grow before it can attest. */
     int getDepth() {
         return listAwaitedNeighbours().stream()
                 .mapToInt(id -> 1 + depthsByNeighbour.getOrDefault(id, -1))
@@ -111,9 +111,9 @@ public final class StartupGate {
         depthsByNeighbour.put(neighbourId, 0);
         updateDepth(neighbourId, evidence.getDepth());
         if (evidence.getIncomplete()) {
-            vouchingIds.remove(neighbourId);
+            attestingIds.remove(neighbourId);
         } else {
-            vouchingIds.add(neighbourId);
+            attestingIds.add(neighbourId);
         }
     }
 
@@ -136,7 +136,7 @@ public final class StartupGate {
             return false;
         }
         // The evidence of an open session is in flight.
-        List<String> expectedIds = hasWitnessQuorum || !vouchingIds.isEmpty() ? sessions.listConnected() : awaitedIds;
+        List<String> expectedIds = hasWitnessQuorum || !attestingIds.isEmpty() ? sessions.listConnected() : awaitedIds;
         resolvingHolds = depthsByNeighbour.keySet().containsAll(expectedIds) || neighbours.hasIncompleteWriteOff();
         return resolvingHolds;
     }

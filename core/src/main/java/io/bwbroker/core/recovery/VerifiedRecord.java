@@ -14,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A neighbour's record of an attempt, reduced to what this domain's own key vouches for.
+ * A neighbour's record of an attempt, reduced to what this domain's own key attests.
  *
  * @param commitReceipts those of the upstream domains and, unless this domain is the last, its own
  * @param releaseTimesS from this domain on; empty without a release, and only its own while the credit is pending

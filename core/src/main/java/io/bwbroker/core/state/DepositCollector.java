@@ -83,7 +83,7 @@ final class DepositCollector {
         if (decided != null
                 && decided.getGroupId().isEmpty()
                 && decided.getFeedId().isEmpty()) {
-            // Across a border, only a neighbour's commit makes a recovery adopt it.
+            // Across a border, only a neighbour's commit makes a recovery import it.
             addReservation(
                     decided.toBuilder().setPhase(Reservation.Phase.CONFIRMED).build());
         } else if (decided != null

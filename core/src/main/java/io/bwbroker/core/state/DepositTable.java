@@ -53,7 +53,7 @@ final class DepositTable {
     }
 
     void collectRecord(LogRecord record, Transaction transaction) {
-        if (!record.hasAdoption() && !record.getSkipsDeposit()) {
+        if (!record.hasImportRecord() && !record.getSkipsDeposit()) {
             getCollector(transaction).collectRecord(record);
         }
     }

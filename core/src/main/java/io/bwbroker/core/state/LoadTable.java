@@ -17,7 +17,7 @@ final class LoadTable {
         ADD(1, 1, 0),
         ABORT(-1, -1, 0),
         COMMIT(-1, 0, 1),
-        ADOPT(0, 1, 1),
+        IMPORT(0, 1, 1),
         RELEASE(0, -1, -1);
 
         final int holdSign;
@@ -95,7 +95,7 @@ final class LoadTable {
         return logged;
     }
 
-    /** Makes {@code ADOPT} or {@code RELEASE}, which involve no hold. */
+    /** Makes {@code IMPORT} or {@code RELEASE}, which involve no hold. */
     void changeAllocation(Allocation allocation, Transition transition, Transaction transaction) {
         applyTransition(Load.fromAllocation(allocation), null, transition, transaction);
     }

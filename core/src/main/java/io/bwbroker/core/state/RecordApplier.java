@@ -13,7 +13,6 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.LoadTable.Transition;
 import io.bwbroker.proto.AdjustmentRecord;
-import io.bwbroker.proto.AdoptionRecord;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BootstrapRecord;
 import io.bwbroker.proto.ConfigChangeEntry;
@@ -24,6 +23,7 @@ import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRecord;
 import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.ImportRecord;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.OutageEvents;
 import io.bwbroker.proto.ReleaseRecord;
@@ -96,7 +96,7 @@ record RecordApplier(
             case LATE_RECEIPTS -> applyLateReceipts(record.getLateReceipts(), transaction);
             case UPDATED_ATTEMPT_RECORD -> applyUpdatedAttemptRecord(record.getUpdatedAttemptRecord(), transaction);
             case DELAYED_EVENT -> applyDelayedEvent(record.getDelayedEvent(), transaction);
-            case ADOPTION -> applyAdoption(record.getAdoption(), transaction);
+            case IMPORT_RECORD -> applyImport(record.getImportRecord(), transaction);
             case RECOVERY_CHANGE,
                     DEFERRED_RECORD,
                     EPOCHS,
@@ -163,7 +163,7 @@ record RecordApplier(
         }
         if (record.hasReservation()) {
             boolean wasOpen = openReservations.put(
-                    record.getReservation(), record.hasAdoption() || record.getConfirmation(), transaction);
+                    record.getReservation(), record.hasImportRecord() || record.getConfirmation(), transaction);
             if (record.getImpairment() && !record.hasFeed()) {
                 // Format version 2 has written the record, and its nodes have stored the event without a cause.
                 events.addCustomerEvent(
@@ -174,7 +174,7 @@ record RecordApplier(
                         header,
                         transaction);
             } else if (wasOpen
-                    || record.hasAdoption()
+                    || record.hasImportRecord()
                     || record.getConfirmation()
                     || record.getImpairment()
                     || (record.getReservation().getPhase() == Reservation.Phase.RELEASED
@@ -222,24 +222,24 @@ record RecordApplier(
     }
 
     /** The leader has checked the free capacity from its own time on. A reservation that is released in the same record needs none. */
-    private void applyAdoption(AdoptionRecord adoption, Transaction transaction) {
+    private void applyImport(ImportRecord importRecord, Transaction transaction) {
         header.setRecoveredCount(header.getRecoveredCount() + 1);
-        if (adoption.hasHold()) {
-            Hold hold = adoption.getHold();
+        if (importRecord.hasHold()) {
+            Hold hold = importRecord.getHold();
             LoggedHold logged = LoggedHold.fromMessage(hold);
-            if (adoption.getReplacesHold()) {
+            if (importRecord.getReplacesHold()) {
                 loads.resolveHold(logged.getSeq(), Transition.ABORT, transaction);
             } else {
                 ledger.appendDecision(hold.getDecision(), transaction);
             }
-            loads.changeAllocation(hold.getAllocation(), Transition.ADOPT, transaction);
+            loads.changeAllocation(hold.getAllocation(), Transition.IMPORT, transaction);
             ledger.appendCommit(
-                    logged, LoggedCommit.fromMessage(adoption.getCommit()).getRecord(), transaction);
+                    logged, LoggedCommit.fromMessage(importRecord.getCommit()).getRecord(), transaction);
         }
-        if (adoption.hasRelease()) {
-            applyRelease(adoption.getRelease(), transaction);
-        } else if (adoption.hasCredit()) {
-            applyCredit(adoption.getCredit(), transaction);
+        if (importRecord.hasRelease()) {
+            applyRelease(importRecord.getRelease(), transaction);
+        } else if (importRecord.hasCredit()) {
+            applyCredit(importRecord.getCredit(), transaction);
         }
     }
 

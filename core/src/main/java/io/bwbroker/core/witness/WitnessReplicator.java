@@ -179,7 +179,7 @@ public final class WitnessReplicator implements DepositProgress {
     }
 
     /** A recovery has appended a chunk, which a witness with a later one may lack. */
-    public void onChunkAdopted() {
+    public void onChunkImported() {
         backfillPending = true;
     }
 

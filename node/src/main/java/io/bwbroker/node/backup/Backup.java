@@ -7,7 +7,7 @@ import io.bwbroker.core.config.ConfigEditor;
 import io.bwbroker.core.config.ConfigValidator;
 import io.bwbroker.core.config.DescriptorSerials;
 import io.bwbroker.core.model.ledger.History;
-import io.bwbroker.core.recovery.RollbackGuard;
+import io.bwbroker.core.recovery.RecoveryManager;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.ConfigChangeEntry;
@@ -81,7 +81,7 @@ public final class Backup implements AutoCloseable {
                 ConfigEditor.applyChange(header.domain(), state.getConfig().getMessage(), change));
         ConfigChangeEntry.Builder entry = ConfigChangeEntry.newBuilder()
                 .setSeq(state.getHeader().getConfigChangeCount() + 1)
-                .setActor(RollbackGuard.RESTORE_ACTOR)
+                .setActor(RecoveryManager.RESTORE_ACTOR)
                 .setChange(DescriptorSerials.assignSerial(change, time.toEpochMilli()))
                 .setTimeMs(time.toEpochMilli());
         applyRecord(LogRecord.newBuilder().setConfigChange(entry));
@@ -95,7 +95,7 @@ public final class Backup implements AutoCloseable {
 
     /** Makes the restored domain recover from its neighbours before it admits anything. */
     public void suspendAdmission(boolean awaitsOperator) {
-        applyRecord(RollbackGuard.createRestoreRecord(awaitsOperator));
+        applyRecord(RecoveryManager.createRestoreRecord(awaitsOperator));
     }
 
     private void applyRecord(LogRecord.Builder record) {

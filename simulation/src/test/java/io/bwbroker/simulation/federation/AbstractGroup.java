@@ -4,8 +4,9 @@ import static com.google.common.base.Verify.verify;
 
 import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.core.model.store.MemoryStore;
-import io.bwbroker.core.recovery.RollbackGuard;
+import io.bwbroker.core.recovery.RecoveryManager;
 import io.bwbroker.core.state.DomainState;
+import io.bwbroker.simulation.federation.ReplicationGroup.Disk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -115,7 +116,7 @@ public final class AbstractGroup implements ReplicationGroup {
     /** As {@link #rollBack}, but as {@code carrier restore} does it: the state is suspended, and no term repeats. */
     public void restore(Snapshot snapshot, boolean awaitsOperator) {
         rollBack(new Snapshot(snapshot.entryCount(), term));
-        log.add(DomainState.serializeEntry(RollbackGuard.createRestoreRecord(awaitsOperator)));
+        log.add(DomainState.serializeEntry(RecoveryManager.createRestoreRecord(awaitsOperator)));
     }
 
     @Override

@@ -27,7 +27,7 @@ class DishonestRecoveryTest {
 
     @ParameterizedTest
     @CsvSource({"d0,d1", "d1,d0"})
-    void adoptsOnlyWhatItHasSigned(String restoredId, String dishonestId) {
+    void importsOnlyWhatItHasSigned(String restoredId, String dishonestId) {
         Snapshot backup = scenario.createSnapshot(restoredId);
         scenario.reserve("kept", 8_000);
         scenario.reserve("released", 8_000);

@@ -80,7 +80,7 @@ class RestartEvidenceTest {
     }
 
     @Test
-    void neighbourThatMissedLostWritesDoesNotVouchForOtherBorder() {
+    void neighbourThatMissedLostWritesDoesNotAttestOtherBorder() {
         Snapshot snapshot = scenario.createSnapshot("d1");
         scenario.stop("d0");
         Reservation confirmed = reserve("d1", "east", "d2", 16_000).getValue();
@@ -120,7 +120,7 @@ class RestartEvidenceTest {
         assertThat(scenario.getCounts("d0").getChargeCount()).isOne();
     }
 
-    /** d0 is down while the lost state refuses the request, so it keeps its hold and vouches. Only the witness d2 has the refusal. */
+    /** d0 is down while the lost state refuses the request, so it keeps its hold and attests. Only the witness d2 has the refusal. */
     @Test
     void waitingDomainCommitsNoAttemptThatItsLostStateHasAborted() {
         scenario.dropSignals("d0", "d1", Signal.Type.HELD);
@@ -170,7 +170,7 @@ class RestartEvidenceTest {
     }
 
     @Test
-    void recoveringNeighbourDoesNotVouch() {
+    void recoveringNeighbourDoesNotAttest() {
         Snapshot snapshot = scenario.createSnapshot("d0");
         Snapshot backup = scenario.createSnapshot("d1");
         Reservation confirmed = scenario.reserve("final", 8_000).getValue();
@@ -216,7 +216,7 @@ class RestartEvidenceTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void neighbourWithConflictVouchesOnlyForCurrentState(boolean rollsBack) {
+    void neighbourWithConflictAttestsOnlyCurrentState(boolean rollsBack) {
         Snapshot snapshot = scenario.createSnapshot("d0");
         Snapshot transitBackup = scenario.createSnapshot("d1");
         setCapacity("d1", "l0", 40_000);
@@ -371,7 +371,7 @@ class RestartEvidenceTest {
     /** Only d0 keeps the record, and the backup of d1 lacks their border. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void domainThatLacksLostBorderDoesNotVouch(boolean forcesResume) {
+    void domainThatLacksLostBorderDoesNotAttest(boolean forcesResume) {
         ConfigChange.Builder descriptorImport = createImport("d0");
         scenario.changeConfig("d1", ConfigChange.newBuilder().setRemoveDescriptor("d0"));
         Snapshot transitBackup = scenario.createSnapshot("d1");
@@ -651,7 +651,7 @@ class RestartEvidenceTest {
 
     /** d0 has missed the revocation of {@code second}, and the restore. */
     @Test
-    void rollbackAdoptsNoOperatorTokenFromBeforeARestore() {
+    void rollbackImportsNoOperatorTokenFromBeforeARestore() {
         Snapshot backup = scenario.createSnapshot("d1");
         scenario.changeConfig("d1", ConfigChange.newBuilder().setAddCredential(createOperatorToken("second")));
         scenario.runForMs(100);

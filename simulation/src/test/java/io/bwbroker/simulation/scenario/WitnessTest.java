@@ -24,8 +24,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The quorums of the witnesses, and their changes. model/witness.pml has the same rules. */
 class WitnessTest {
-    @Test
-    void refusalAtAHubCostsFewEntries() {
+    @ParameterizedTest
+    @CsvSource({"hub, n0", "n0, n1"})
+    void refusalAtAHubCostsFewEntries(String originId, String lastId) {
         WitnessScenario hub = new WitnessScenario(167);
         hub.base.runForMs(3_000);
         IntSupplier entryCount = () -> hub.base.federation.listDomains().stream()
@@ -34,7 +35,7 @@ class WitnessTest {
         int initialCount = entryCount.getAsInt();
 
         ClientCall<Reservation> call =
-                hub.base.checker.reserve(HUB, "large", Scenario.createRequest(HUB, "n0", 30_000));
+                hub.base.checker.reserve(originId, "large", Scenario.createRequest(originId, lastId, 30_000));
         hub.base.runForMs(3_000);
 
         assertThat(call.getValue().getPhase()).isEqualTo(Reservation.Phase.REFUSED);

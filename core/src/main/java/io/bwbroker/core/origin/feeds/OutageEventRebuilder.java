@@ -24,7 +24,7 @@ public record OutageEventRebuilder(LeaderLog log) {
     private static final int MAX_EVENT_COUNT = 256;
 
     /** Stores the events of the deposit {@code depositId}, and publishes those whose reservation has already returned. */
-    public void adoptEvents(long depositId, List<OutageEvents> deposited) {
+    public void importEvents(long depositId, List<OutageEvents> deposited) {
         for (OutageEvents events : deposited) {
             String customer = events.getCustomer();
             String requestId = events.getRequestId().isEmpty() ? findImpairedId(events) : events.getRequestId();

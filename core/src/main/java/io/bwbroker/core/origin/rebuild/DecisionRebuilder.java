@@ -16,7 +16,7 @@ import java.util.List;
 
 /** Lists the deposited decisions without a charge again: refusals, admitted probes and aborted holds. Each keeps its time, and gets a new seq. */
 public record DecisionRebuilder(DomainState state, StoreReader reader) {
-    public void adoptDecision(long depositId, Decision decision) {
+    public void importDecision(long depositId, Decision decision) {
         LeaderLog log = reader.log();
         // A hold of a backup is aborted, and so deposited, once more after each restore.
         ByteString key = Table.DECISION.createKey(

@@ -40,8 +40,8 @@ public record DepositRebuilder(
         Transactions transactions,
         OpenOperations operations) {
 
-    /** A confirmed reservation that is missing gets {@code deposited} later, with the adoption of its commit. */
-    public void adoptReservation(Reservation deposited) {
+    /** A confirmed reservation that is missing gets {@code deposited} later, with the import of its commit. */
+    public void importReservation(Reservation deposited) {
         ByteString key = Reservations.createKey(deposited);
         Reservation stored = log.findReservation(key);
         if (stored == null || stored.getPhase() == Reservation.Phase.UNDECIDED) {
@@ -120,7 +120,7 @@ public record DepositRebuilder(
             return feed != null && feed.getDeleted() ? ReleaseCredits.begin(log, stored, feeds.getNowS()) : null;
         }
         if (!deposited.getReplacedBy().isEmpty()) {
-            // The adoption of the replacement releases it.
+            // The import of the replacement releases it.
             return null;
         }
         Reservation.Builder releasing =
@@ -129,7 +129,7 @@ public record DepositRebuilder(
     }
 
     /** The reservations of the feed may return before or after {@code deposited}. */
-    public void adoptFeed(FeedRecord deposited, boolean isWhole) {
+    public void importFeed(FeedRecord deposited, boolean isWhole) {
         Feed latest = deposited.getFeed();
         Reservation first = feeds.findReservation(latest.getCustomer(), latest.getFeedId());
         FeedState stored = first != null && (Reservations.wasConfirmed(first) || Reservations.isCommitting(first))
@@ -191,7 +191,7 @@ public record DepositRebuilder(
     }
 
     /** Stores the group with {@code key} once deposits have the outcome of its members. Its changes are part of the deposited feeds. */
-    public void adoptGroup(ByteString key) {
+    public void importGroup(ByteString key) {
         Group stored = log.findGroup(key);
         DepositedRow row = Deposits.getRow(log::find, key);
         Group group = row.hasGroup() ? row.getGroup() : stored;
@@ -200,13 +200,13 @@ public record DepositRebuilder(
                 || !group.getRequestIdsList().stream().allMatch(id -> Deposits.hasOutcome(getDeposited(group, id)))) {
             return;
         }
-        Group.Builder adopted = group.toBuilder();
+        Group.Builder imported = group.toBuilder();
         if (stored != null) {
-            adopted.clearDecidedSequences().addAllDecidedSequences(stored.getDecidedSequencesList());
+            imported.clearDecidedSequences().addAllDecidedSequences(stored.getDecidedSequencesList());
         }
-        adopted.getChangesBuilderList().forEach(change -> change.setSuperseded(true));
-        if (!adopted.build().equals(stored)) {
-            appendRecord(LogRecord.newBuilder().setGroup(adopted));
+        imported.getChangesBuilderList().forEach(change -> change.setSuperseded(true));
+        if (!imported.build().equals(stored)) {
+            appendRecord(LogRecord.newBuilder().setGroup(imported));
         }
     }
 

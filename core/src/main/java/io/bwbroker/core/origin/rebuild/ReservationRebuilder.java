@@ -174,7 +174,7 @@ public record ReservationRebuilder(
                 && deposited.getReplacedBy().isEmpty();
     }
 
-    /** Continues the release of the adopted {@code local} if a deposit shows one. */
+    /** Continues the release of the imported {@code local} if a deposit shows one. */
     public void beginDepositedRelease(LocalAttempt local) {
         new DepositRebuilder(state, log, environment, feeds, transactions, operations)
                 .beginDepositedRelease(createKey(local, local.attempt().getRequestId()));

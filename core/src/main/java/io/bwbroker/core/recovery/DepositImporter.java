@@ -52,9 +52,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the deposits that a scan returns. Each value is first stored as a {@code DepositedRow}, unless a later deposit has set that row,
- * so the order of arrival does not matter. The adoption of a neighbour's record reads those rows too.
+ * so the order of arrival does not matter. The import of a neighbour's record reads those rows too.
  */
-record DepositAdopter(
+record DepositImporter(
         DomainState state,
         LeaderLog log,
         StoreReader reader,
@@ -62,7 +62,7 @@ record DepositAdopter(
         ReceiptSealer sealer,
         DepositRebuilder rebuilder,
         WitnessReplicator replicator,
-        RecordAdopter adopter) {
+        RecordImporter importer) {
 
     /** Returns a position that this domain's history lacks if it has signed {@code last} and lost it, and otherwise the empty one. */
     LogCounters findLostPosition(DepositChunk last) {
@@ -74,8 +74,8 @@ record DepositAdopter(
                 : LogCounters.getDefaultInstance();
     }
 
-    /** Returns false unless this domain has sealed {@code sealed}. {@code recordAdopter} receives the attempts within this domain. */
-    boolean adoptChunk(DepositChunk sealed, Consumer<BorderRecord> recordAdopter) {
+    /** Returns false unless this domain has sealed {@code sealed}. {@code recordImporter} receives the attempts within this domain. */
+    boolean importChunk(DepositChunk sealed, Consumer<BorderRecord> recordImporter) {
         if (findChunk(sealed.getId()) != null) {
             return true;
         }
@@ -85,12 +85,12 @@ record DepositAdopter(
         }
         Deposit deposit = assembleDeposit(chunk);
         if (deposit != null) {
-            applyDeposit(chunk.getFirstId(), deposit, recordAdopter);
+            applyDeposit(chunk.getFirstId(), deposit, recordImporter);
         }
         // Last, so that a new leader applies the deposit again if a failover loses a part of its records.
         log.append(LogRecord.newBuilder()
                 .setDepositChunk(DepositChunkRecord.newBuilder().setChunk(chunk)));
-        replicator.onChunkAdopted();
+        replicator.onChunkImported();
         return true;
     }
 
@@ -107,12 +107,12 @@ record DepositAdopter(
         return RecordCodec.parseMessage(Deposit.parser(), content);
     }
 
-    private void applyDeposit(long id, Deposit deposit, Consumer<BorderRecord> recordAdopter) {
+    private void applyDeposit(long id, Deposit deposit, Consumer<BorderRecord> recordImporter) {
         deposit.getDecisionsList()
-                .forEach(decision -> new DecisionRebuilder(state, reader).adoptDecision(id, decision));
-        deposit.getOutageChangesList().forEach(change -> adoptOutage(id, change));
-        deposit.getIsolatedReleasesList().forEach(released -> adoptIsolatedRelease(id, released));
-        new OutageEventRebuilder(log).adoptEvents(id, deposit.getOutageEventsList());
+                .forEach(decision -> new DecisionRebuilder(state, reader).importDecision(id, decision));
+        deposit.getOutageChangesList().forEach(change -> importOutage(id, change));
+        deposit.getIsolatedReleasesList().forEach(released -> importIsolatedRelease(id, released));
+        new OutageEventRebuilder(log).importEvents(id, deposit.getOutageEventsList());
         Set<ByteString> reservationKeys = new LinkedHashSet<>();
         Set<ByteString> groupKeys = new LinkedHashSet<>();
         for (Group group : deposit.getGroupsList()) {
@@ -131,20 +131,20 @@ record DepositAdopter(
                 Lists.transform(deposit.getReservationsList(), DepositedRows::unpackReservation)) {
             ByteString key = Reservations.createKey(reservation);
             if (updateRow(id, key, row -> row.setReservation(reservation)) && Deposits.hasOutcome(reservation)) {
-                rebuilder.adoptReservation(reservation);
+                rebuilder.importReservation(reservation);
                 reservationKeys.add(key);
             }
             if (!reservation.getGroupId().isEmpty()) {
                 groupKeys.add(StoreKeys.createGroupKey(reservation.getCustomer(), reservation.getGroupId()));
             }
         }
-        deposit.getFeedsList().forEach(feed -> adoptFeed(id, feed, deposit.getHasWholeFeeds()));
-        groupKeys.forEach(rebuilder::adoptGroup);
-        adoptLocalRecords(reservationKeys, recordAdopter);
+        deposit.getFeedsList().forEach(feed -> importFeed(id, feed, deposit.getHasWholeFeeds()));
+        groupKeys.forEach(rebuilder::importGroup);
+        importLocalRecords(reservationKeys, recordImporter);
     }
 
     /** A recovering domain can deposit the row of its backup, so the latest row is that of the latest change. */
-    private void adoptFeed(long id, FeedRecord deposited, boolean isWhole) {
+    private void importFeed(long id, FeedRecord deposited, boolean isWhole) {
         Feed feed = deposited.getFeed();
         ByteString key = StoreKeys.createFeedKey(feed.getCustomer(), feed.getFeedId());
         DepositedRow latest = Deposits.getRow(log::find, key);
@@ -154,15 +154,15 @@ record DepositAdopter(
         if (order > 0 || (order == 0 && latest.getDepositId() <= id)) {
             DepositedRow.Builder row = DepositedRow.newBuilder().setKey(key).setDepositId(id);
             log.append(LogRecord.newBuilder().setDepositedRow(isWhole ? row.setFeed(feed) : row));
-            rebuilder.adoptFeed(deposited, isWhole);
+            rebuilder.importFeed(deposited, isWhole);
         }
     }
 
     /**
-     * A release without a context needs no capacity and no other record. An origin adopts no commit from it, because that may
+     * A release without a context needs no capacity and no other record. An origin imports no commit from it, because that may
      * depend on one that only the written-off neighbour has. It keeps the row for that neighbour's record.
      */
-    private void adoptIsolatedRelease(long id, AttemptRecord released) {
+    private void importIsolatedRelease(long id, AttemptRecord released) {
         LocalAttempt local = LocalAttempt.parseStored(released.getHold().getAttempt(), state.getDomainId());
         if (local.isOrigin()) {
             updateRow(id, local.getAttemptRecordKey(), row -> row.setAttemptRecord(released));
@@ -171,16 +171,16 @@ record DepositAdopter(
             CommitReceipt receipt = CommitReceipt.newBuilder()
                     .setOffer(released.getHold().getOffer())
                     .build();
-            adopter.adoptRecord(
-                    adopter.records().convertDepositedRelease(Adjustments.removeAdjustments(released), receipt),
+            importer.importRecord(
+                    importer.records().convertDepositedRelease(Adjustments.removeAdjustments(released), receipt),
                     Set.of(),
                     /* standsAlone= */ true);
-            adopter.participant().recoverAdjustments(local, released);
+            importer.participant().recoverAdjustments(local, released);
         }
     }
 
     /** {@code member} proves the decision of its group, and so also of the members within this domain that have no deposited outcome. */
-    void adoptLocalSiblings(VerifiedRecord member, Consumer<BorderRecord> recordAdopter) {
+    void importLocalSiblings(VerifiedRecord member, Consumer<BorderRecord> recordImporter) {
         Attempt attempt = member.local().attempt();
         Function<String, ByteString> createKey =
                 requestId -> StoreKeys.createReservationKey(attempt.getCustomer(), requestId);
@@ -190,11 +190,11 @@ record DepositAdopter(
                         .getReservation())) {
             ByteString groupKey = StoreKeys.createGroupKey(
                     attempt.getCustomer(), member.receipt().getReservation().getGroupId());
-            adoptLocalRecords(
+            importLocalRecords(
                     findSubmittedGroup(groupKey).getRequestIdsList().stream()
                             .map(createKey)
                             .toList(),
-                    recordAdopter);
+                    recordImporter);
         }
     }
 
@@ -221,12 +221,12 @@ record DepositAdopter(
                         .build();
     }
 
-    private void adoptLocalRecords(Collection<ByteString> reservationKeys, Consumer<BorderRecord> recordAdopter) {
+    private void importLocalRecords(Collection<ByteString> reservationKeys, Consumer<BorderRecord> recordImporter) {
         for (ByteString key : reservationKeys) {
             BorderRecord record =
                     createLocalRecord(Deposits.getRow(log::find, key).getReservation());
             if (record != null) {
-                recordAdopter.accept(record);
+                recordImporter.accept(record);
             }
         }
     }
@@ -292,7 +292,7 @@ record DepositAdopter(
         return record.build();
     }
 
-    private void adoptOutage(long id, ConfigChangeEntry entry) {
+    private void importOutage(long id, ConfigChangeEntry entry) {
         Outage outage = entry.getChange().getPutOutage();
         if (!updateRow(id, Table.CONFIG_CHANGE.createKey(outage.getSerial()), row -> row.setOutage(outage))
                 || state.getConfig().getMessage().getOutagesList().contains(outage)) {

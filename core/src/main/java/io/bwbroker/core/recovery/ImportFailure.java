@@ -1,8 +1,8 @@
 package io.bwbroker.core.recovery;
 
 /**
- * Why an authentic record cannot be adopted now.
+ * Why an authentic record cannot be imported now.
  *
  * @param isConflict false if the record only waits for another one, which needs no operator
  */
-record Obstacle(String detail, boolean isConflict) {}
+record ImportFailure(String detail, boolean isConflict) {}

@@ -17,13 +17,13 @@ import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DecisionFactory;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
-import io.bwbroker.proto.AdoptionRecord;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.CommitRecord;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.ImportRecord;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.ReleaseRecord;
@@ -34,7 +34,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Appends the commit and the release of a verified record, as far as this domain lacks them and has capacity. */
-record RecordAdopter(
+record RecordImporter(
         DomainState state,
         LeaderLog log,
         ClockGuard clockGuard,
@@ -89,35 +89,38 @@ record RecordAdopter(
     }
 
     /**
-     * Returns what prevents the adoption for now, or null if nothing remains to be done.
+     * Returns what prevents the import for now, or null if nothing remains to be done.
      *
      * @param unscannedNeighbours those that may still return a reservation or a release that {@code record} depends on
      * @param standsAlone whether the reservation that {@code record} refers to is either present or lost for good
      */
     @Nullable
-    Obstacle adoptRecord(VerifiedRecord record, Set<String> unscannedNeighbours, boolean standsAlone) {
+    ImportFailure importRecord(VerifiedRecord record, Set<String> unscannedNeighbours, boolean standsAlone) {
         if (record.local().isOrigin() && !record.isReleased() && reservations.hasDepositedRelease(record.local())) {
-            return adoptFreedRecord(record, unscannedNeighbours, standsAlone);
+            return importFreedRecord(record, unscannedNeighbours, standsAlone);
         }
-        return adoptRecord(record, unscannedNeighbours, standsAlone, /* needsCapacity= */ !record.isReleased());
+        return importRecord(record, unscannedNeighbours, standsAlone, /* needsCapacity= */ !record.isReleased());
     }
 
-    /** As {@link #adoptRecord}, for an attempt whose release has begun. Its allocation is freed in the same entry, and so need not fit. */
+    /** As {@link #importRecord}, for an attempt whose release has begun. Its allocation is freed in the same entry, and so need not fit. */
     @Nullable
-    Obstacle adoptFreedRecord(VerifiedRecord record, Set<String> unscannedNeighbours, boolean standsAlone) {
-        @Nullable Obstacle[] obstacle = {null};
+    ImportFailure importFreedRecord(VerifiedRecord record, Set<String> unscannedNeighbours, boolean standsAlone) {
+        @Nullable ImportFailure[] failure = {null};
         log.appendAtomically(() -> {
-            obstacle[0] = adoptRecord(record, unscannedNeighbours, standsAlone, /* needsCapacity= */ false);
-            AttemptRecord adopted = log.findAttemptRecord(record.local().key());
-            if (adopted != null && adopted.hasHold() && !adopted.hasReleasedAtS() && !adopted.getAllocationFreed()) {
+            failure[0] = importRecord(record, unscannedNeighbours, standsAlone, /* needsCapacity= */ false);
+            AttemptRecord imported = log.findAttemptRecord(record.local().key());
+            if (imported != null
+                    && imported.hasHold()
+                    && !imported.hasReleasedAtS()
+                    && !imported.getAllocationFreed()) {
                 log.append(LogRecord.newBuilder()
-                        .setFreedAttemptRecord(adopted.toBuilder().setAllocationFreed(true)));
+                        .setFreedAttemptRecord(imported.toBuilder().setAllocationFreed(true)));
             }
         });
-        return obstacle[0];
+        return failure[0];
     }
 
-    private @Nullable Obstacle adoptRecord(
+    private @Nullable ImportFailure importRecord(
             VerifiedRecord record, Set<String> unscannedNeighbours, boolean standsAlone, boolean needsCapacity) {
         LocalAttempt local = record.local();
         AttemptRecord existing = log.findAttemptRecord(local.key());
@@ -128,7 +131,7 @@ record RecordAdopter(
             AttemptRecord deposited =
                     Deposits.getRow(log::find, local.getAttemptRecordKey()).getAttemptRecord();
             if (ReleaseStatuses.isPresumed(deposited)) {
-                return adoptRecord(
+                return importRecord(
                         records.convertDepositedRelease(deposited, record.receipt()), unscannedNeighbours, standsAlone);
             }
         }
@@ -149,71 +152,71 @@ record RecordAdopter(
                 : null;
         Disruption depositedWriteOff = ended == null ? null : Reservations.findWriteOff(List.of(ended));
         if (ended != null && depositedWriteOff != null) {
-            return adoptRecord(
+            return importRecord(
                     record.withWriteOff(depositedWriteOff, ended.getReleasedAtS()), unscannedNeighbours, standsAlone);
         }
         if (existing == null && record.receipt().hasGroup()) {
             groups.recordMember(record);
             Disruption writeOff = record.isReleased() ? null : groups.findWriteOff(record);
             if (writeOff != null) {
-                return adoptRecord(
+                return importRecord(
                         record.withWriteOff(writeOff, environment.getDomainTimeMs() / 1000),
                         unscannedNeighbours,
                         standsAlone);
             }
             if (groups.awaitSiblings(record, unscannedNeighbours)) {
-                return new Obstacle("a write-off may have ended its group", /* isConflict= */ false);
+                return new ImportFailure("a write-off may have ended its group", /* isConflict= */ false);
             }
         }
         if (existing == null
                 && !standsAlone
                 && record.receipt().getLacksContext()
                 && participant.findHold(local) == null) {
-            return new Obstacle("only the upstream record shows what it replaces", /* isConflict= */ false);
+            return new ImportFailure("only the upstream record shows what it replaces", /* isConflict= */ false);
         }
         if (existing == null && !standsAlone && replacements.awaitReplacedAttemptRecord(record)) {
-            return new Obstacle("the reservation that it replaces is not recovered", /* isConflict= */ false);
+            return new ImportFailure("the reservation that it replaces is not recovered", /* isConflict= */ false);
         }
         if (existing == null && replacements.mayLackRelease(record.getAttemptContext(), unscannedNeighbours)) {
-            return new Obstacle(
+            return new ImportFailure(
                     "the release of the reservation that it replaces may not be recovered", /* isConflict= */ false);
         }
         String conflict = local.isOrigin()
                 ? reservations.findConflict(local, record.receipt(), !unscannedNeighbours.isEmpty(), standsAlone)
                 : null;
         if (conflict != null) {
-            return new Obstacle(conflict, /* isConflict= */ false);
+            return new ImportFailure(conflict, /* isConflict= */ false);
         }
-        AdoptionRecord.Builder adoption = AdoptionRecord.newBuilder();
+        ImportRecord.Builder importRecord = ImportRecord.newBuilder();
         if (existing == null) {
-            conflict = addCommit(adoption, record, needsCapacity);
+            conflict = addCommit(importRecord, record, needsCapacity);
             // Later reservations may have taken the capacity of one that was replaced.
-            VerifiedRecord released = conflict != null && adoption.hasHold()
-                    ? replacements.findRelease(record, adoption.getHold())
+            VerifiedRecord released = conflict != null && importRecord.hasHold()
+                    ? replacements.findRelease(record, importRecord.getHold())
                     : null;
             if (released != null) {
-                return adoptRecord(released, unscannedNeighbours, standsAlone);
+                return importRecord(released, unscannedNeighbours, standsAlone);
             }
-            if (conflict != null && local.isOrigin() && adoption.getHold().hasReplacement()) {
-                reservations.appendReplacedRelease(local, adoption.getHold());
+            if (conflict != null && local.isOrigin() && importRecord.getHold().hasReplacement()) {
+                reservations.appendReplacedRelease(local, importRecord.getHold());
             }
         }
         if (conflict != null) {
-            return new Obstacle(conflict, /* isConflict= */ true);
+            return new ImportFailure(conflict, /* isConflict= */ true);
         }
         AttemptRecord attemptRecord = existing != null
                 ? existing
                 : AttemptRecord.newBuilder()
-                        .setHold(Projections.removeOverlaps(adoption.getHold()))
+                        .setHold(Projections.removeOverlaps(importRecord.getHold()))
                         .addAllDownstreamOffers(record.downstreamOffers())
                         .addAllCommitReceipts(record.commitReceipts())
                         .build();
         if (record.isReleased()) {
             ReleaseRecord release = createRelease(addRelease(attemptRecord, record));
             if (attemptRecord.hasReleasedAtS()) {
-                adoption.setCredit(release);
+                importRecord.setCredit(release);
             } else {
-                adoption.setRelease(release);
+                importRecord.setRelease(release);
             }
             attemptRecord = release.getAttemptRecord();
         }
@@ -222,7 +225,7 @@ record RecordAdopter(
                 : LogRecord.newBuilder();
         participant.forgetAttempt(local);
         appendLostTermination(record);
-        appendAdoption(record, attemptRecord, logRecord.setAdoption(adoption));
+        appendImport(record, attemptRecord, logRecord.setImportRecord(importRecord));
         if (local.isOrigin()) {
             reservations.beginDepositedRelease(local);
         }
@@ -230,16 +233,16 @@ record RecordAdopter(
     }
 
     /** Orders the operators' events: a replacement is allocated, then its predecessor is freed, and then it is freed itself. */
-    private void appendAdoption(VerifiedRecord record, AttemptRecord adopted, LogRecord.Builder logRecord) {
+    private void appendImport(VerifiedRecord record, AttemptRecord imported, LogRecord.Builder logRecord) {
         ByteString replacedAttempt = record.getAttemptContext().getReplacedAttempt();
         boolean isReplaced = record.ownRelease().getReplaced()
                 || !record.ownRelease().getReplacedBy().isEmpty();
-        boolean delaysEvent = logRecord.getAdoption().hasRelease()
-                && !adopted.getAllocationFreed()
+        boolean delaysEvent = logRecord.getImportRecord().hasRelease()
+                && !imported.getAllocationFreed()
                 && (isReplaced || !replacedAttempt.isEmpty());
         log.appendAtomically(() -> {
             if (delaysEvent) {
-                events.delayEvent(adopted.getHold());
+                events.delayEvent(imported.getHold());
             }
             log.append(logRecord).markAwaited();
         });
@@ -282,13 +285,14 @@ record RecordAdopter(
                         : record.isReleased());
     }
 
-    private @Nullable String addCommit(AdoptionRecord.Builder adoption, VerifiedRecord record, boolean needsCapacity) {
+    private @Nullable String addCommit(
+            ImportRecord.Builder importRecord, VerifiedRecord record, boolean needsCapacity) {
         LocalAttempt local = record.local();
         Hold hold = participant.findHold(local);
         if (hold != null) {
             // The lost state may have placed the hold again, under other terms.
             hold = hold.toBuilder().setOffer(record.receipt().getOffer()).build();
-            adoption.setReplacesHold(true);
+            importRecord.setReplacesHold(true);
         } else {
             Allocation.Builder allocation = local.createAllocation();
             String conflict = collectOwnLinks(local, allocation);
@@ -305,13 +309,14 @@ record RecordAdopter(
         if (!record.ownRelease().getAbandoned()) {
             freeReplacedAllocations(hold);
         }
-        adoption.setHold(hold)
+        importRecord
+                .setHold(hold)
                 .setCommit(CommitRecord.newBuilder()
                         .setHoldSeq(hold.getDecision().getSeq())
                         .addAllDownstreamOffers(record.downstreamOffers())
                         .addAllReceipts(record.commitReceipts())
                         .setTimeMs(environment.getDomainTimeMs()));
-        return adoption.getReplacesHold() || !needsCapacity ? null : findFullLink(hold.getAllocation());
+        return importRecord.getReplacesHold() || !needsCapacity ? null : findFullLink(hold.getAllocation());
     }
 
     private @Nullable String collectOwnLinks(LocalAttempt local, Allocation.Builder allocation) {

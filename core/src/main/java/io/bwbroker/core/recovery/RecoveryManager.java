@@ -36,7 +36,7 @@ import java.util.function.Consumer;
 /**
  * Keeps a leader from acting on a state that has lost durable records. It connects the parts of this package, and routes border messages to them. See docs/carrier/recovery.md.
  */
-public final class RollbackGuard implements SignalFilter {
+public final class RecoveryManager implements SignalFilter {
 
     /** The actor of the configuration changes that a restore makes. */
     public static final String RESTORE_ACTOR = "(restore)";
@@ -72,7 +72,7 @@ public final class RollbackGuard implements SignalFilter {
      * @param recoveredDomainListener receives each domain that may have lost outages, or notices of them
      * @param rollbackListener must replace all handlers of this leadership, this one included
      */
-    public RollbackGuard(
+    public RecoveryManager(
             DomainState state,
             LeaderLog log,
             StoreReader reader,
@@ -104,7 +104,7 @@ public final class RollbackGuard implements SignalFilter {
         });
         witnessTable = new WitnessTable(state, log);
         NeighbourDirectory neighbours = new NeighbourDirectory(state, log, sessions, witnessTable);
-        RecordAdopter adopter = new RecordAdopter(
+        RecordImporter importer = new RecordImporter(
                 state,
                 log,
                 clockGuard,
@@ -129,7 +129,7 @@ public final class RollbackGuard implements SignalFilter {
                 positions::createSignedPosition,
                 participant::getAbsenceMs,
                 this::isStateVerified);
-        DepositAdopter deposits = new DepositAdopter(
+        DepositImporter deposits = new DepositImporter(
                 state,
                 log,
                 reader,
@@ -137,18 +137,18 @@ public final class RollbackGuard implements SignalFilter {
                 records.sealer(),
                 origin.createDepositRebuilder(),
                 witnesses.getReplicator(),
-                adopter);
+                importer);
 
         gate = new StartupGate(log, scheduler, channel, sessions, neighbours);
         positionPublisher = witnesses.getReplicator()::publishPosition;
         gossip = new RecoveryGossip(state, scheduler, channel, recoveredDomainListener);
         recovery = new DomainRecovery(
-                state, reader, channel, records, adopter, deposits, neighbours, gate, this::onRecoveryProgress);
+                state, reader, channel, records, importer, deposits, neighbours, gate, this::onRecoveryProgress);
         scanResponder = new ScanResponder(state, reader, channel, records, recovery::getDepth);
         tracer = new CommitTracer(state, log, reader, channel, records, participant, this::onUncommittedAttempt);
         relay = new CommitRelay(log, channel, records, recovery, tracer);
         siblings = new SiblingSearch(reader, channel, records, groups);
-        releases = new ReleaseSearch(channel, records, adopter, recovery, tracer);
+        releases = new ReleaseSearch(channel, records, importer, recovery, tracer);
         pendingBorders = new PendingBorders(state, log);
         calls = new CallGuard(state, log, gate, neighbours, recovery);
         detector = new RollbackDetector(
@@ -158,7 +158,7 @@ public final class RollbackGuard implements SignalFilter {
                 positions,
                 gate,
                 recovery,
-                adopter,
+                importer,
                 deposits,
                 witnesses,
                 neighbours,
@@ -167,7 +167,7 @@ public final class RollbackGuard implements SignalFilter {
                 rollbackListener);
         filter = new RecoverySignalFilter(
                 records,
-                adopter,
+                importer,
                 recovery,
                 detector,
                 calls,
@@ -217,7 +217,7 @@ public final class RollbackGuard implements SignalFilter {
         witnesses.onEntryDurable();
         positions.announceIfDue(positionPublisher);
         // The entry may have written off or removed an awaited neighbour.
-        detector.openGateIfVouched();
+        detector.openGateIfAttested();
     }
 
     public RecoveryReport createReport() {
@@ -233,7 +233,7 @@ public final class RollbackGuard implements SignalFilter {
             environment.logEvent(
                     "admission_resumed",
                     "",
-                    "by " + actor + ", although " + gate.listAwaitedNeighbours() + " have not vouched for the state");
+                    "by " + actor + ", although " + gate.listAwaitedNeighbours() + " have not attested the state");
             gate.setClosed(false);
             resumeReservations();
         }
@@ -255,7 +255,7 @@ public final class RollbackGuard implements SignalFilter {
     public void onNeighbourDisconnected(String neighbourId) {
         sessions.setConnected(neighbourId, false);
         witnesses.onNeighbourDisconnected(neighbourId);
-        detector.openGateIfVouched();
+        detector.openGateIfAttested();
     }
 
     public void onBorderMessage(String neighbourId, Signal signal) {
@@ -309,7 +309,7 @@ public final class RollbackGuard implements SignalFilter {
         filter.onUncommittedAttempt(local, originReceipt);
     }
 
-    /** Adopted records may show a neighbour that it was rolled back too. */
+    /** Imported records may show a neighbour that it was rolled back too. */
     private void onRecoveryProgress() {
         List<Object> progress = describeProgress();
         if (!progress.equals(announcedProgress)) {
