@@ -4,6 +4,7 @@ import static io.bwbroker.simulation.scenario.FeedScenario.START_S;
 import static io.bwbroker.simulation.scenario.FeedScenario.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bwbroker.core.model.feed.LegSegments;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedIntent;
@@ -347,6 +348,20 @@ class FeedIntentTest {
         assertThat(feeds.getFeed().getState(feeds.getNowS())).isEqualTo("ended");
         assertThat(feeds.getFeed().getIntent().getEndS()).isBetween(endS + 20, feeds.getNowS());
         assertThat(feeds.getFeed().listLive(feeds.getNowS())).isEmpty();
+    }
+
+    @Test
+    void releaseOfReroutedExtraTimeLeavesNoneOfItsSegment() {
+        feeds.reserve("feed", createRequest().clearStartS().setDurationS(10));
+        String linkId = feeds.extend("extra", "feed").getPath(0);
+        scenario.runForMs(20_000);
+        feeds.cutLink(linkId);
+        scenario.runForMs(5_000);
+
+        scenario.release("extra").getValue();
+
+        assertThat(feeds.getFeed().getIntent().getSegmentsOrThrow("").getEntriesList())
+                .noneMatch(LegSegments::isExtraTime);
     }
 
     @Test

@@ -245,14 +245,17 @@ public final class FeedEditor {
     private void releaseReservationTime(Reservation released, long releasedAtS) {
         long startS = released.getStartS();
         FeedState leg = getLegState(released.getLegId());
-        if (startS <= released.getArrivalMs() / 1000
-                && leg.listBooked().stream()
-                        .noneMatch(other -> other.getStartS() < released.getStartS() && leg.overlapsInterval(other))) {
-            // It has taken over a running segment, and stands for all of it.
-            startS = LegSegments.listSegments(feed.getIntent(), released.getLegId()).stream()
-                    .filter(segment -> LegSegments.getTime(segment).contains(released.getStartS()))
-                    .mapToLong(FeedSegment::getStartS)
-                    .reduce(startS, Math::min);
+        if (startS <= released.getArrivalMs() / 1000) {
+            // It has taken over a running segment, and stands for all of it, unless an earlier reservation shares that.
+            boolean isFirst = leg.listBooked().stream()
+                    .noneMatch(other -> other.getStartS() < released.getStartS() && leg.overlapsInterval(other));
+            startS = (isFirst
+                            ? LegSegments.listSegments(feed.getIntent(), released.getLegId())
+                            : LegSegments.listExtraTime(feed.getIntent(), released))
+                    .stream()
+                            .filter(segment -> LegSegments.getTime(segment).contains(released.getStartS()))
+                            .mapToLong(FeedSegment::getStartS)
+                            .reduce(startS, Math::min);
         }
         TimeRelease release = createRelease(released, Range.closedOpen(startS, released.getEndS()), releasedAtS);
         FeedIntent before = feed.getIntent();
