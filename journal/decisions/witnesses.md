@@ -49,6 +49,7 @@ The model has no answer without a quorum. A domain whose old set has no quorum m
 - **Aborting the unknown holds of any group that is on record as undecided.** Seed 62 of `keepsPromisesWithRevisionsAndStoppedNeighbours` then charged a part of a group. That run was not traced, but a rollback to the middle of a group would do so. An inherited hold now leaves a tombstone instead, which answers the later inquiry.
 - **Delaying every refusal after a forced resume while any neighbour is pending.** A restarted neighbour waits for the forced domain in turn, and so stays pending. Its depth shows that it only reflects the domain's own gap.
 - **Committing a group before its deposit is stored.** In seed 60 of `keepsPromisesWhileWitnessesChange` a batch was lost, and the restore returned only the member that crosses a border. A group with a member within the origin now waits for the witnesses before its `COMMIT`.
+- **One timer of exactly 3 s for an absence.** On nodes the end of the session can be stamped a millisecond after that timer is set, and the absence was then never logged. `acceptance/test_witnesses.py` failed once so; the cause is inferred from the code. The review now repeats until it has logged every absence.
 
 ## Limits
 

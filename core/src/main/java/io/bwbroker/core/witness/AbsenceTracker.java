@@ -1,5 +1,6 @@
 package io.bwbroker.core.witness;
 
+import io.bwbroker.core.signalling.SessionTable;
 import io.bwbroker.core.state.NeighbourBudget;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.Signal;
@@ -22,9 +23,11 @@ public final class AbsenceTracker {
     /** Longer than a failover of the neighbour. */
     private static final long MIN_ABSENCE_MS = 3000;
 
+    private static final long REVIEW_INTERVAL_MS = 500;
     private static final long QUORUM_CHECK_INTERVAL_MS = 10;
 
     private final Scheduler scheduler;
+    private final SessionTable sessions;
     private final WitnessTable table;
     private final WitnessReplicator replicator;
     private final ToLongFunction<String> absenceMs;
@@ -33,16 +36,19 @@ public final class AbsenceTracker {
     private final Map<String, List<Signal>> deferredSignalsByNeighbour = new HashMap<>();
     private final NeighbourBudget budget = new NeighbourBudget(NeighbourBudget.MAX_SIGNAL_BYTES);
     private BiConsumer<String, Signal> signalHandler = (_, _) -> {};
+    private boolean isReviewScheduled;
 
     /** {@code absenceMs} returns for how long this leader has had no session with a neighbour. */
     public AbsenceTracker(
             Scheduler scheduler,
+            SessionTable sessions,
             WitnessTable table,
             WitnessReplicator replicator,
             ToLongFunction<String> absenceMs,
             BooleanSupplier isStateVerified,
             Runnable changeListener) {
         this.scheduler = scheduler;
+        this.sessions = sessions;
         this.table = table;
         this.replicator = replicator;
         this.absenceMs = absenceMs;
@@ -59,18 +65,33 @@ public final class AbsenceTracker {
 
     /** Called when a session has ended. */
     public void scheduleReview() {
-        scheduler.schedule(MIN_ABSENCE_MS, this::reviewAbsences);
+        if (!isReviewScheduled) {
+            isReviewScheduled = true;
+            scheduler.schedule(REVIEW_INTERVAL_MS, this::runScheduledReview);
+        }
     }
 
+    private void runScheduledReview() {
+        isReviewScheduled = false;
+        reviewAbsences();
+    }
+
+    /** Repeats itself while a neighbour without a session is not logged as absent. The caller repeats it once the state is verified. */
     public void reviewAbsences() {
+        if (!isStateVerified.getAsBoolean()) {
+            return;
+        }
         List<String> absentIds = table.getNeighbours().stream()
                 .filter(id -> table.isAbsent(id)
                         || (absenceMs.applyAsLong(id) >= MIN_ABSENCE_MS && !deferredSignalsByNeighbour.containsKey(id)))
                 .sorted()
                 .toList();
-        if (isStateVerified.getAsBoolean() && !absentIds.equals(table.getRow().getAbsentIdsList())) {
+        if (!absentIds.equals(table.getRow().getAbsentIdsList())) {
             table.appendRow(table.getRow().toBuilder().clearAbsentIds().addAllAbsentIds(absentIds));
             changeListener.run();
+        }
+        if (table.getNeighbours().stream().anyMatch(id -> !sessions.isConnected(id) && !table.isAbsent(id))) {
+            scheduleReview();
         }
     }
 

@@ -47,7 +47,7 @@ public final class Witnesses {
                 replicator,
                 isStateVerified);
         absences = new AbsenceTracker(
-                reader.scheduler(), table, replicator, absenceMs, isStateVerified, selector::reviewWitnesses);
+                reader.scheduler(), sessions, table, replicator, absenceMs, isStateVerified, selector::reviewWitnesses);
     }
 
     public DepositStore getStore() {
