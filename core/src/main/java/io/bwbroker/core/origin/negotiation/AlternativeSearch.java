@@ -46,7 +46,6 @@ public final class AlternativeSearch {
     /** The number of quotes that one search has in progress at once. */
     public static final int PARALLEL_QUOTE_COUNT = Dimension.values().length;
 
-    private final Scheduler scheduler;
     private final RequestResolver resolver;
     private final Negotiations negotiations;
     private final Reservation refused;
@@ -55,12 +54,7 @@ public final class AlternativeSearch {
     private int openDimensionCount = PARALLEL_QUOTE_COUNT;
 
     private AlternativeSearch(
-            Scheduler scheduler,
-            RequestResolver resolver,
-            Negotiations negotiations,
-            Reservation refused,
-            PendingCall<Reservation> call) {
-        this.scheduler = scheduler;
+            RequestResolver resolver, Negotiations negotiations, Reservation refused, PendingCall<Reservation> call) {
         this.resolver = resolver;
         this.negotiations = negotiations;
         this.refused = refused;
@@ -81,7 +75,7 @@ public final class AlternativeSearch {
             call.succeed(result);
             return;
         }
-        AlternativeSearch search = new AlternativeSearch(scheduler, resolver, negotiations, result, call);
+        AlternativeSearch search = new AlternativeSearch(resolver, negotiations, result, call);
         scheduler.schedule(
                 Math.max(0, quote.getStartMs() + TIMEOUT_MS - scheduler.getMonotonicMs()), search::sendAlternatives);
         for (Dimension dimension : Dimension.values()) {
