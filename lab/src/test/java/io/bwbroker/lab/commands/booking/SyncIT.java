@@ -972,13 +972,13 @@ class SyncIT extends SyncFixture {
 
     @Test
     void buysNoReleasedPrimaryAfterTheTerminationOfItsBackup() throws Exception {
-        runSync(0, "", addBackup(createRow("solo")));
-        runCommand(0, "release solo --reservation");
-        terminateReservation(getWest().get("solo:backup").orElseThrow());
+        runSync(0, "", addBackup(createRow("orphan")));
+        runCommand(0, "release orphan --reservation");
+        terminateReservation(getWest().get("orphan:backup").orElseThrow());
 
-        runSync(1, "", addBackup(createRow("solo")));
+        runSync(1, "", addBackup(createRow("orphan")));
 
-        assertThat(listFeeds("solo")).isEmpty();
+        assertThat(listFeeds("orphan")).isEmpty();
     }
 
     @Test
@@ -1215,7 +1215,7 @@ class SyncIT extends SyncFixture {
 
     @Test
     void billsNothingUnderARemovedLabel() throws Exception {
-        String row = createRow("unlabelled");
+        String row = createRow("delabelled");
         runSync(0, "", addBackup(row).replace(",m1", ",removed-match"));
         runSync(0, "", row.replace(",m1", ",removed-match"));
         assertThat(runCommand(0, "statement --group-by match")).contains("removed-match");
