@@ -23,6 +23,9 @@
 - [The rate of a sweep](decisions/sweep-rate.md)
 - [Reconciliation](decisions/reconciliation.md)
 - [The cost of rules, tariffs and configuration changes](decisions/rule-cost.md)
+- [A feed stores what its customer has asked for](decisions/feed-segments.md)
+- [Adding a backup may move the primary](decisions/backup-moves-primary.md)
+- [Presumed credits and adjustments](decisions/presumed-credits.md)
 
 ## Load
 
@@ -33,6 +36,7 @@
 - [The entry interval, and the second after a peak](decisions/entry-interval.md)
 - [Thousands of followers of one event feed](decisions/event-followers.md)
 - [Keeping callers from occupying the state thread](decisions/edge-loop.md)
+- [Markers instead of timers, and one queue for all work](decisions/path-markers.md)
 
 ## Replication and storage
 
@@ -56,6 +60,8 @@
 - [Rollback detection without a timeout](decisions/rollback-detection.md)
 - [A recovery that loses nothing and ends](decisions/large-recovery.md)
 - [Recovering groups, replacements and outages](decisions/recovering-groups.md)
+- [Witnesses](decisions/witnesses.md)
+- [Deposits of whole rows](decisions/whole-rows.md)
 
 ## Speed
 
@@ -91,6 +97,9 @@
 - [Revised sheets](decisions/revised-sheets.md)
 - [A sync merges edits, and asks before it cancels](decisions/sync-merge.md)
 - [Reading a workbook's XML directly](decisions/workbook-reader.md)
+- [Names, addresses and files on real machines](decisions/real-machines.md)
+- [Commands beside an origin that is down](decisions/silent-origins.md)
+- [Working beside one earlier release](decisions/supported-releases.md)
 
 ## Structure and tests
 
@@ -104,3 +113,5 @@
 - [T21: the promise check of CI](decisions/promise-check.md)
 - [Testing the data of an earlier release](decisions/release-data.md)
 - [Running the checks concurrently](decisions/concurrent-ci.md)
+- [Packages of the origin](decisions/origin-packages.md)
+- [CI as one queue of jobs on pinned cores](decisions/ci.md)

@@ -18,3 +18,6 @@ file still ends in its total and no section ended there. The previous results fi
 does not fit the label's 256 bytes. A run that leaves deleted inner rows booked lists them in `RESULTS.unreleased`, since the new results lack them. Without any record, or after a reordering, every deleted row counts as a last one.
 
 **Test.** `WorkbookTest.stopsAtAConditionalStrikethrough`, `SyncIT.releasesNothingFromAFileThatHasLostItsTotal` and `releasesAnInnerRowButNoRowThatACutExplains`.
+
+**Changed tests.** Eleven tests of `SyncIT`, `FeedCommandsIT`, `RevisionIT` and `PendingRequestsIT` deleted a file's last row with `--yes` alone, which is the cut that must now fail. They pass `--max-releases`, and assert the same.
+The finders' scripts of cli-9 (`sync_group_row_at_other_origin_not_released.py`) and cli-10 (`row_id_lost_by_events_and_move.py`, `release_backup_of_rebooked_row.py`) do so too. They fail unchanged, and pass with that option.
