@@ -70,6 +70,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The last backup of {{ $labels.domain }} is older than half of a witness's window. Take a new one."
+      - alert: BwbrokerLiveReservationsNearLimit
+        expr: bwbroker_live_reservations > 0.8 * bwbroker_max_live_reservations
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.instance }} is above 80% of its limit on live reservations; give it more heap."
       - alert: BwbrokerCertificateExpiring
         expr: bwbroker_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

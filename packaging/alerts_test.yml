@@ -33,6 +33,10 @@ tests:
       - {series: 'bwbroker_last_backup_timestamp_seconds{domain="neglected"}', values: -100000x10}
       - {series: 'bwbroker_last_backup_timestamp_seconds{domain="busy"}', values: 200x10}
       - {series: 'bwbroker_witness_window_start_timestamp_seconds{domain="busy", witness="w"}', values: 100x10}
+      - {series: 'bwbroker_live_reservations{domain="healthy"}', values: 800x10}
+      - {series: 'bwbroker_max_live_reservations{domain="healthy"}', values: 1000x10}
+      - {series: 'bwbroker_live_reservations{domain="full"}', values: 801x10}
+      - {series: 'bwbroker_max_live_reservations{domain="full"}', values: 1000x10}
     promql_expr_test:
       - expr: count by (alertname, domain) (ALERTS{alertstate="firing"})
         eval_time: 10m
@@ -49,4 +53,5 @@ tests:
           - {labels: '{alertname="BwbrokerNodeDown", domain="down"}', value: 1}
           - {labels: '{alertname="BwbrokerNeighbourUnreachable", domain="isolated"}', value: 1}
           - {labels: '{alertname="BwbrokerNodeRecovering", domain="recovering"}', value: 1}
+          - {labels: '{alertname="BwbrokerLiveReservationsNearLimit", domain="full"}', value: 1}
           - {labels: '{alertname="BwbrokerCertificateExpiring", domain="expiring"}', value: 1}

@@ -44,6 +44,11 @@ public interface DomainView {
     /** Returns the number of reservations that are undecided or committing. */
     int getOpenReservationCount();
 
+    /** Returns the number of holds and allocations that count toward {@link #getMaxLiveReservations}. */
+    int getLiveReservationCount();
+
+    int getMaxLiveReservations();
+
     /** Returns the neighbours, former ones too, whose border has a charge or credit that is billed at or after {@code timeS}. */
     Set<String> listNeighboursBilledSince(long timeS);
 }

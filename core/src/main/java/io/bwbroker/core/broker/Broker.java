@@ -594,7 +594,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public DomainView getLocalView() {
-        return new StateView(state, environment, leadership == null ? null : leadership.clockGuard);
+        return new StateView(state, environment, options, leadership == null ? null : leadership.clockGuard);
     }
 
     /** A feed is not whole while a recovery may still return some of its reservations. */

@@ -1,6 +1,7 @@
 package io.bwbroker.core.state;
 
 import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.DomainView.CalendarStep;
 import io.bwbroker.core.api.DomainView.HoldStatus;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record StateView(
         DomainState state,
         BrokerEnvironment environment,
+        BrokerOptions options,
         @Nullable ClockGuard clockGuard) implements DomainView {
     @Override
     public long getListingTimeS() {
@@ -91,6 +93,16 @@ public record StateView(
     @Override
     public int getOpenReservationCount() {
         return state.getOpenReservations().size();
+    }
+
+    @Override
+    public int getLiveReservationCount() {
+        return state.getLiveCounts().getTotalCount();
+    }
+
+    @Override
+    public int getMaxLiveReservations() {
+        return options.maxLiveReservations();
     }
 
     @Override

@@ -41,6 +41,8 @@ public final class Scrape {
     private final double durationSumS;
     private final ImmutableList<HoldStatus> holds;
     private final int openReservationCount;
+    private final int liveReservationCount;
+    private final int maxLiveReservations;
     private final StateHeader recordCounts;
     private final RecoveryReport.State recoveryState;
     private final @Nullable WitnessReport witnesses;
@@ -66,6 +68,8 @@ public final class Scrape {
         durationSumS = counters.durationSumS;
         holds = ImmutableList.copyOf(view.listHolds());
         openReservationCount = view.getOpenReservationCount();
+        liveReservationCount = view.getLiveReservationCount();
+        maxLiveReservations = view.getMaxLiveReservations();
         recordCounts = view.getCounts();
         recoveryState = view.getRecoveryState();
         this.witnesses = witnesses;
@@ -128,6 +132,13 @@ public final class Scrape {
         exposition
                 .addGauges("open_reservations", "Undecided or committing reservations of this origin.")
                 .addSample(openReservationCount);
+        exposition
+                .addGauges("live_reservations", "Holds and allocations in the calendars.")
+                .addSample(liveReservationCount);
+        exposition
+                .addGauges(
+                        "max_live_reservations", "The count from which this node, as leader, refuses new reservations.")
+                .addSample(maxLiveReservations);
         exposition
                 .addCounters("decisions", "Decision records of the domain.")
                 .addSample(recordCounts.getDecisionCount());
