@@ -21,6 +21,9 @@ final class HeapTrimmer {
     /** From this use of the heap it collects at once, because the collector's own full collection would come unannounced. */
     private static final int FULL_HEAP_PERCENT = 80;
 
+    /** A saturated leader promotes over 100 MB a second. */
+    private static final long FULL_HEAP_CHECK_INTERVAL_MS = 250;
+
     /** A heap that is full of live objects is not collected in every check. */
     private static final int MIN_GARBAGE_PERCENT = 10;
 
@@ -46,6 +49,7 @@ final class HeapTrimmer {
                     replica.announcePause();
                     System.gc();
                 });
+        eventLoop.execute(() -> trimmer.scheduleFullHeapCheck(eventLoop));
         eventLoop.scheduleWithFixedDelay(
                 () -> trimmer.checkHeap(replica.getStatistics().appliedOffset(), replica.isLagging()),
                 CHECK_INTERVAL_S,
@@ -63,12 +67,29 @@ final class HeapTrimmer {
         // A collection costs in proportion to liveBytes, so a large live heap is collected less often.
         boolean isDue = currentBytes - liveBytes > Math.max(liveBytes, MAX_GARBAGE_BYTES)
                 && (idle || busyCheckCount == MAX_BUSY_CHECK_COUNT);
-        boolean isFull = currentBytes >= maxBytes / 100 * FULL_HEAP_PERCENT
-                && currentBytes - liveBytes >= maxBytes / 100 * MIN_GARBAGE_PERCENT;
-        if (isDue || isFull) {
-            busyCheckCount = 0;
-            fullCollection.run();
-            liveBytes = usedBytes.getAsLong();
+        if (isDue) {
+            collectGarbage();
         }
+    }
+
+    /** Returns the milliseconds until the next call. */
+    long checkFullHeap() {
+        long currentBytes = usedBytes.getAsLong();
+        liveBytes = Math.min(liveBytes, currentBytes);
+        if (currentBytes >= maxBytes / 100 * FULL_HEAP_PERCENT
+                && currentBytes - liveBytes >= maxBytes / 100 * MIN_GARBAGE_PERCENT) {
+            collectGarbage();
+        }
+        return currentBytes > maxBytes / 4 ? FULL_HEAP_CHECK_INTERVAL_MS : TimeUnit.SECONDS.toMillis(CHECK_INTERVAL_S);
+    }
+
+    private void scheduleFullHeapCheck(EventLoop eventLoop) {
+        eventLoop.schedule(() -> scheduleFullHeapCheck(eventLoop), checkFullHeap(), TimeUnit.MILLISECONDS);
+    }
+
+    private void collectGarbage() {
+        busyCheckCount = 0;
+        fullCollection.run();
+        liveBytes = usedBytes.getAsLong();
     }
 }

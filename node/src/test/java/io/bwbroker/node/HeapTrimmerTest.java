@@ -78,6 +78,7 @@ class HeapTrimmerTest {
     private void runInterval(long entryCount, long promotedBytes) {
         appliedOffset += entryCount;
         garbageBytes += promotedBytes;
+        trimmer.checkFullHeap();
         trimmer.checkHeap(appliedOffset, /* isLagging= */ false);
     }
 }
