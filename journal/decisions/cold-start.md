@@ -59,3 +59,17 @@ The first 5 s after a minute without load had a p99 of 85 to 111 ms, against 55 
 just done the preload, had 95 ms in its first second and 57 to 96 ms in the next seven. A burst without idling, from a new generator, had 88 ms and then 54 to
 80 ms. So the first second is slow in both. A local run showed one major page fault and no unusual number of minor ones, so the nodes had not been paged
 out. We did not separate the generator's share from that of the nodes, and found no cause to remove.
+
+## Under `bwbroker node`
+
+Hubs that had restarted 20 s earlier refused 21% of 10,000 setups/s, with 11 elections. We blamed cold code: they have no AOT cache, and 24 setups reach no threshold of the compilers.
+A node now also runs revisions and releases through the flat codec, for 2.5 s, and opens its ports only afterwards. One run each:
+
+| | Without | With |
+| --- | --- | --- |
+| A transit leader's state thread for its first 5,000 setups; warm, about 245 ms. The machine was busy, and the warm-up 4 s. | 526 ms | 395 ms |
+| `scripts/bench-restart jelvane 10000 10` on a host with steal time: p99 of the first second | 1.3 s | 1.8 s |
+| Its refusals and elections | 0 | 0 |
+
+So the warm-up halves the extra processor time, but showed no gain in latency. The refusals and elections are gone without it, probably through [keep-alives](busy-leader.md) and because a slow path no longer counts as dead.
+TLS, HTTP, Raft and the store are still cold; warming them needs a throwaway cluster on real sockets, which was not built.

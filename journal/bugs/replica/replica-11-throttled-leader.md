@@ -1,4 +1,4 @@
-# replica-11: a leader with a slow uplink keeps leading (open)
+# replica-11: a leader with a slow uplink keeps leading
 
 **Found by** a model reviewer of the fix of [replica-1](replica-1-slow-transfers.md), which has caused it.
 
@@ -8,9 +8,11 @@
 At 4 Mbit/s the leader stayed in three of four runs. At 5 Mbit/s it stayed in all three, with a median setup of 1.4 to 1.7 s, against 0.02 s after a takeover.
 The script therefore uses 5 Mbit/s, and bounds the median as well as the maximum.
 
-**Test.** `known-bugs/storage/throttled_leader_keeps_leading.py`.
+**Test.** `SlowLinkTest`.
 
-**Designs that were considered, and not built.**
+**Fix.** A variant of the last design below; see [throttled-leader.md](../../decisions/throttled-leader.md).
+
+**Designs that were considered.**
 
 | Design | Objection |
 | --- | --- |

@@ -14,7 +14,7 @@ The members of a group also start 32 at a time, and a worker thread encodes a la
 **Test.** `limits_without_election.py` books such groups on real processes, and allows no election. The simulation has no
 processor time, so it cannot show this.
 
-**What is left.** The request, decision and confirmation of 256 members with the largest labels are each one entry of an estimated 2 to 4 MB. On 32
+**The elections that remained** are fixed by [keep-alives](../../decisions/busy-leader.md), which `BusyMemberTest` and `StateThreadWatchdogTest` cover. The request, decision and confirmation of 256 members with the largest labels are each one entry of an estimated 2 to 4 MB. On 32
 cores with a load of 30 to 100, one of three runs of `limits_without_election.py` had two elections, although every call got its outcome. Those entries
 are the likely cause, which was not confirmed. At a load of 220, two more runs had not recovered within the 20 s that `carrier resume` waited,
 so the test now waits for 90 s. CI does not run it.
@@ -23,7 +23,7 @@ The test has since passed whole once, in 55 s at a load of 6. At a load of 57 it
 revision of 256 members without labels had elections in both of two runs. A profile of its first leader, with only 122 samples, showed no dominant method.
 The state thread also answers the followers' fetches, so any turn that a busy host stretches beyond 500 ms can cause an election.
 
-**A mitigation that is not merged.** With the leader at 5% of a processor, the first turn of such a group took 2.5 to 5 s. A patch let the leader announce that work in a
+**A mitigation that was not merged.** With the leader at 5% of a processor, the first turn of such a group took 2.5 to 5 s. A patch let the leader announce that work in a
 heartbeat, with the lag that already stretches the timeouts up to eightfold, and repeat that within the turn. A single announcement was not enough: the followers must also restart their
 fetch timeout. With that, the script had no election in two of three runs, and one in its second group in the third. The turns still took up to 3.6 s. A leader that
-falls silent after an announcement takes up to about 4 s to replace. A full fix needs a plan, decision and confirmation in pages.
+falls silent after an announcement takes up to about 4 s to replace.

@@ -1,0 +1,32 @@
+# A busy leader stays the leader
+
+## Problem
+
+The state thread also answers the followers' fetches, so any turn that a busy host stretches beyond 500 ms looked like a dead leader. A group of 256 members did that on a leader with 5% of
+a processor ([stop-5](../bugs/stop/stop-5-quadratic-backups.md)), a flood of 48,000 releases caused 3 to 8 elections, and hubs that had just restarted had 11 at 10,000 setups/s.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Page the plan, decision and confirmation of a group | Not built. Each is one atomic entry, from which failover and recovery derive the group's phase. It would also leave every other long turn, and a starved processor stretches any bound. |
+| The state thread announces long work, and repeats that within the turn | Tried earlier: one of three runs still had an election. Each long loop needs a call, and class loading has none. |
+| End an iteration's queued tasks after 20 ms | Built and removed before it was measured. A follower's fetch waits in the same queue, so the leader would look punctual and still not answer. |
+| Followers wait while the leader's kernel acknowledges data | A paused process would never be replaced. |
+| **A watchdog thread sends keep-alives while the kernel shows the state thread running or runnable** | Chosen. It covers every long turn, also a follower's. |
+
+A blocked thread and a paused or killed process send nothing, so they are replaced as fast as before. An endless loop is replaced 2 s of processor time later than before. Without `/proc` there is no watchdog.
+
+A keep-alive repeats the last header of its connection, because only the state thread can build one. `4c695a28` reads it as a plain heartbeat.
+
+## Full collections
+
+The watchdog stops with the rest of the process. The first run of stop-5's script with it still had an election, in the fifth group, for which no log was kept. The collector's log of the second run showed a pause of 1.4 s:
+`HeapTrimmer` had taken the starved leader for idle, because it applied few entries. It now waits while the node lags.
+
+At the limit on live reservations, the serial collector's full collections took 250 to 430 ms, and the last heartbeat may be 180 ms old. So `HeapTrimmer` starts them itself at 80% of the heap, after a heartbeat
+that stretches the timeouts. With a check every 2 s, three of a leader's last six collections still came unannounced, so a filling heap is checked four times a second.
+
+## What is left
+
+A turn is not bounded. With 5% of a processor, a group of 256 members with the largest labels, whose entries have 1.4 and 2.9 MB, still got no answer within 8 s, and the leader's other calls wait for its turns.
