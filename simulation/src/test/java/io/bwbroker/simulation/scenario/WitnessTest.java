@@ -258,9 +258,10 @@ class WitnessTest {
         assertThat(hub.base.getRecovery(HUB).awaitedWitnesses()).containsExactly("n1");
     }
 
-    /** The late witness alone has the first deposit, and the others get a later one before it returns. */
-    @Test
-    void witnessesGetTheDepositsThatReturnLate() {
+    /** The late witness alone has the first deposit, and the others get a later one before it returns. A further restore may come in between. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void witnessesGetTheDepositsThatReturnLate(boolean isRestoredAgain) {
         WitnessScenario hub = new WitnessScenario(3);
         Snapshot backup = hub.base.createSnapshot(HUB);
         hub.dropDepositsAndPositionsTo(List.of("n1", "n2"));
@@ -270,7 +271,15 @@ class WitnessTest {
         hub.restoreHub(backup);
         hub.resumeHub(FORCE).getValue();
         hub.reserveLocally("second");
-        hub.base.start("n0");
+        if (isRestoredAgain) {
+            List.of(HUB, "n1", "n2").forEach(hub.base::stop);
+            hub.base.start("n0");
+            hub.restoreHub(backup);
+            hub.base.start("n1", "n2");
+            hub.base.startAndResume(HUB);
+        } else {
+            hub.base.start("n0");
+        }
         hub.base.runForMs(10_000);
 
         hub.base.stop("n0");

@@ -111,6 +111,21 @@ class WitnessWindowTest {
         assertThat(hub.base.getRecovery(HUB).missingDepositsUntilMs()).isPositive();
     }
 
+    @Test
+    void windowStaysBoundedAcrossARestartOfTheWitness() {
+        fillWindow();
+        hub.base.stop("n0");
+        hub.base.start("n0");
+        hub.base.runForMs(5_000);
+        DepositChunk newestBeforeRestart = hub.listStoredChunks("n0").getLast();
+
+        IntStream.range(0, REQUEST_COUNT).forEach(index -> hub.reserveLocally("later" + index));
+        hub.base.runForMs(100);
+
+        assertThat(measureStoredBytes("n0")).isBetween(WINDOW_BYTES / 2, WINDOW_BYTES);
+        assertThat(hub.listStoredChunks("n0")).doesNotContain(newestBeforeRestart);
+    }
+
     /** Such an owner would not notice a gap. */
     @Test
     void witnessDropsNothingOfThePreviousRelease() {
