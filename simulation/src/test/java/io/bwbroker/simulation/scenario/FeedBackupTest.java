@@ -105,6 +105,29 @@ class FeedBackupTest {
         assertThat(feeds.getHealth()).isEqualTo(Feed.Health.OK);
     }
 
+    @Test
+    void rerouteAvoidsABackupThatFollowsAnother() {
+        FeedScenario feeds = new FeedScenario(3, true);
+        feeds.reserve(
+                "feed", createRequest().setPath(Path.newBuilder().addLinks("a").addLinks("az")));
+        feeds.reserve(
+                "second",
+                createRequest()
+                        .setDiverseFrom("feed")
+                        .setPath(Path.newBuilder().addLinks("b").addLinks("bz")));
+        feeds.reserve(
+                "third",
+                createRequest()
+                        .setDiverseFrom("second")
+                        .setPath(Path.newBuilder().addLinks("c").addLinks("cz")));
+
+        feeds.cutLink("a");
+        feeds.scenario.runForMs(3_000);
+
+        assertThat(feeds.listLive(false)).extracting(Reservation::getRequestId).containsExactly("feed");
+        assertThat(feeds.getHealth()).isEqualTo(Feed.Health.OK);
+    }
+
     /** The shortest route crosses both routes of the only diverse pair. The detour is diverse from all three. */
     private static FeedScenario createTrap(boolean hasDetour) {
         return new FeedScenario(0, true, spec -> {

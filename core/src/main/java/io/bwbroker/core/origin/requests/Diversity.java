@@ -134,8 +134,10 @@ public final class Diversity {
                 .toList();
     }
 
+    /** A reroute avoids every backup, because it exists to add a working path. */
     private boolean mayShareRoute(Reservation member, Reservation backup) {
         return Reservations.isPrimary(member)
+                && !member.getRequest().getReroute()
                 && followersByLegId.computeIfAbsent(
                         List.of(backup.getFeedId(), backup.getLegId()), _ -> followsOtherBackup(feeds, backup));
     }
