@@ -14,7 +14,6 @@ CORE_COUNT = len(os.sched_getaffinity(0))
 JAVA = f"{os.environ['JAVA_HOME']}/bin/java"
 MAVEN = ["mvn", "-B", "--no-transfer-progress"]
 CHAOS_CLASS = "io.bwbroker.lab.chaos.ChaosIT"
-FULL_SCALE_CORE_COUNT = 32
 PREVIOUS_RELEASE = "4c695a28"
 # By module. The nodes of an earlier release's stored data have fixed addresses.
 ADDRESS_LOCKS = {
@@ -207,11 +206,8 @@ def list_chaos_jobs() -> Iterator[Job]:
 
 
 def list_full_scale_jobs() -> Iterator[Job]:
-    if CORE_COUNT < FULL_SCALE_CORE_COUNT:
-        yield create_skipped_job("full-scale", f"it needs {FULL_SCALE_CORE_COUNT} cores, but has {CORE_COUNT}")
-    else:
-        command = create_lab_command(f"--select-class={CHAOS_CLASS}", "--include-tag=full-scale")
-        yield Job("full-scale", command, CORE_COUNT, ON_IMAGE, "lab", ("image",), starts_after=lambda _: True)
+    command = create_lab_command(f"--select-class={CHAOS_CLASS}", "--include-tag=full-scale")
+    yield Job("full-scale", command, CORE_COUNT, ON_IMAGE, "lab", ("image",), starts_after=lambda _: True)
 
 
 def create_skipped_job(name: str, reason: str) -> Job:
