@@ -32,8 +32,9 @@ CORE_COUNTS = {
     "chaos/other": 16,
     "chaos/*": 8,
     # These saturate their cores with a closed-loop workload or a flood.
-    "power-loss/*": 8,
-    "upgrade/*": 6,
+    "power-loss/*.test_promises_hold": 8,
+    "power-loss/*": 4,
+    "upgrade/*": 4,
     "*acceptance/*Fault*": 4,
     "*acceptance/test_event_followers.*": 4,
     "*acceptance/test_floods.*": 4,
@@ -49,6 +50,10 @@ CORE_COUNTS = {
     "integration/DocumentationIT": 4,
     # These run one at a time, so their sum could outlast the queue.
     "*acceptance/test_*upgrade.*": 4,
+    # These use less than one core.
+    "integration/FeedCommandsIT": 2,
+    "integration/Sync*": 2,
+    "unit/client": 2,
     "unit/*": 4,
     "image-acceptance/*": 2,
     "*": 3,

@@ -33,7 +33,8 @@ The cores that a job used on average, at a load of 50 to 100 from other work:
 | --- | --- | --- |
 | Acceptance on the image, without a workload | 0.2 to 0.3 | 2 |
 | Acceptance and integration on JVMs | 0.6 to 1.6 | 3, or 4 with a workload or 18 nodes |
-| Rolling upgrade | 2.5 to 3.0 | 6 |
+| `SyncIT` and `FeedCommandsIT`, with few nodes | 0.6 to 0.9 | 2 |
+| Rolling upgrade | 2.5 to 3.6 | 4. It was no faster with 6. |
 | Power loss | 3.5 of 4, in 188 s instead of 66 s | 8 |
 | A fault scenario on the image, such as `leader-kill` | 2.6, with 65 CPU-seconds | 8. With fewer, `chaos` would lower its rate. |
 | `charge-drift`, which restarts its 36 nodes as JVMs | 5 | 16, as before |
@@ -46,6 +47,7 @@ The cores that a job used on average, at a load of 50 to 100 from other work:
 | --- | --- |
 | JUnit's parallel execution on 32 threads | The scenarios took 73 s, but the command used 950 CPU-seconds. It now uses fewer threads. |
 | Maven without the optimizing compiler | A clean `test-compile` used 48 CPU-seconds instead of 106, and took 37 s instead of 27 s. |
+| 20 instead of 100 seeds of two tests, and no `OutageBudgetTest`; the stage `simulation` runs them all | Those three classes took 111 of the 299 s. |
 
 ## Wrong guesses
 
