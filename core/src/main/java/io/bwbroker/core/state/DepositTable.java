@@ -105,6 +105,9 @@ final class DepositTable {
         transaction.putFinal(StoreKeys.createDepositKey(neighbourId, chunk.getId()), chunk);
         if (neighbourId.isEmpty()) {
             header.setLastDepositId(Math.max(header.getLastDepositId(), chunk.getId()));
+            if (chunk.getId() < Deposits.getMinId(header.getIncarnation())) {
+                header.setLastRecoveredDepositId(Math.max(header.getLastRecoveredDepositId(), chunk.getId()));
+            }
         } else {
             transaction.put(
                     StoreKeys.createLastDepositKey(neighbourId),

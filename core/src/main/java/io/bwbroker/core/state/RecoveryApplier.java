@@ -102,6 +102,9 @@ record RecoveryApplier(StateHeader.Builder header, LinkTable links, HoldTable ho
         } else {
             header.clearRecovery();
         }
+        if (change.getState().getIncarnation() > header.getIncarnation()) {
+            header.setLastRecoveredDepositId(header.getLastDepositId());
+        }
         header.setIncarnation(
                 Math.max(header.getIncarnation(), change.getState().getIncarnation()));
         links.setBlockedLinks(header.getRecovery().getBlockedLinksList());

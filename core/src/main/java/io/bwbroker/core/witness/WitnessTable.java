@@ -5,7 +5,9 @@ import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.DepositChunk;
+import io.bwbroker.proto.DepositRange;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.StateHeaderOrBuilder;
 import io.bwbroker.proto.WitnessSet;
 import io.bwbroker.proto.WitnessState;
 import java.util.Collection;
@@ -17,6 +19,8 @@ import java.util.function.Predicate;
 
 /** Reads and changes the replicated {@code WitnessState}, and defines the quorums. See model/witness.pml. */
 public final class WitnessTable {
+    private static final int MAX_ABANDONED_RANGE_COUNT = 16;
+
     private final DomainState state;
     private final LeaderLog log;
     private WitnessState row;
@@ -94,12 +98,23 @@ public final class WitnessTable {
 
     /** Gives up the missing deposits from before the present recovery. */
     public void abandonDeposits() {
-        appendRow(row.toBuilder()
-                .setAbandonedBeforeId(Deposits.getMinId(state.getHeaderView().getIncarnation())));
+        StateHeaderOrBuilder header = state.getHeaderView();
+        long beforeId = Deposits.getMinId(header.getIncarnation());
+        appendRow(row.toBuilder().setAbandonedBeforeId(beforeId));
+        WitnessSet.Builder changed = getSet().toBuilder()
+                .addAbandonedRanges(DepositRange.newBuilder()
+                        .setAfterId(header.getLastRecoveredDepositId())
+                        .setBeforeId(beforeId));
+        changeSet(
+                changed.getAbandonedRangesCount() > MAX_ABANDONED_RANGE_COUNT
+                        ? changed.removeAbandonedRanges(0)
+                        : changed);
     }
 
     public boolean isAbandoned(DepositChunk chunk) {
-        return chunk.getId() < row.getAbandonedBeforeId();
+        return chunk.getId() < row.getAbandonedBeforeId()
+                || getSet().getAbandonedRangesList().stream()
+                        .anyMatch(range -> range.getAfterId() < chunk.getId() && chunk.getId() < range.getBeforeId());
     }
 
     void changeSet(WitnessSet.Builder changed) {

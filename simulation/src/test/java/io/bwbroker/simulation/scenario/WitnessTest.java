@@ -299,6 +299,66 @@ class WitnessTest {
                 .isEqualTo(Reply.Kind.INVALID);
     }
 
+    @ParameterizedTest
+    @CsvSource({"n0, false", "n1, false", "n0, true", "n1, true"})
+    void abandonedDepositStaysAbandonedAfterAFurtherRestore(String lateId, boolean reusesRequestId) {
+        WitnessScenario hub = new WitnessScenario(2);
+        Snapshot backup = hub.base.createSnapshot(HUB);
+        hub.dropDepositsAndPositionsTo(List.of("n1"));
+        hub.base
+                .await(hub.base.checker.<Reservation>callLeader(
+                        HUB,
+                        (node, callback) -> node.getBroker()
+                                .reserve("jelvane", "first", Scenario.createRequest(HUB, HUB, 1), callback)))
+                .getValue();
+        List.of(HUB, "n0").forEach(hub.base::stop);
+        hub.dropDepositsAndPositionsTo(List.of());
+        hub.restoreHub(backup);
+        hub.resumeHub(ABANDON).getValue();
+        String requestId = reusesRequestId ? "first" : "second";
+        ReservationRequest request = Scenario.createRequest(HUB, HUB, 30_000);
+        Reservation expected = hub.base
+                .await(hub.base.checker.reserve(HUB, requestId, request))
+                .getValue();
+        hub.base.start("n0");
+        hub.base.runForMs(10_000);
+        assertThat(hub.base.getCounts(HUB).getChargeCount()).as("before").isOne();
+
+        List.of(HUB, lateId).forEach(hub.base::stop);
+        hub.restoreHub(backup);
+        hub.base.start(lateId);
+        hub.base.startAndResume(HUB);
+
+        assertThat(hub.base
+                        .await(hub.base.checker.reserve(HUB, requestId, request))
+                        .getValue())
+                .isEqualTo(expected);
+        assertThat(hub.base.getCounts(HUB).getChargeCount()).as("after").isOne();
+    }
+
+    /** The known issue witness-9: the charge must stay abandoned. n0 has had no session since, and answers before n1. */
+    @Test
+    void expectedFailureAbandonedDepositReturnsFromAWitnessThatWasNeverTold() {
+        WitnessScenario hub = new WitnessScenario(2);
+        Snapshot backup = hub.base.createSnapshot(HUB);
+        hub.dropDepositsAndPositionsTo(List.of("n1"));
+        hub.reserveLocally("first");
+        List.of(HUB, "n0").forEach(hub.base::stop);
+        hub.dropDepositsAndPositionsTo(List.of());
+        hub.restoreHub(backup);
+        hub.resumeHub(ABANDON).getValue();
+        hub.base.runForMs(1_000);
+        assertThat(hub.base.getCounts(HUB).getChargeCount()).isZero();
+
+        List.of(HUB, "n1").forEach(hub.base::stop);
+        hub.base.start("n0");
+        hub.restoreHub(backup);
+        hub.base.start("n1");
+        hub.base.startAndResume(HUB);
+
+        assertThat(hub.base.getCounts(HUB).getChargeCount()).isOne();
+    }
+
     private static void pinAndSettle(WitnessScenario hub, String witnessId) {
         hub.base.pinWitnesses(HUB, witnessId).getValue();
         hub.base.runForMs(1_000);
