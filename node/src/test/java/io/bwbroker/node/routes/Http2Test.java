@@ -38,13 +38,17 @@ class Http2Test extends ThreadingFixture {
             assertThat(socket.readStatus(socket.writeRequest("PUT", "/v1/reservations/last", CUSTOMER_TOKEN, "[]")))
                     .isEqualTo(400);
             domain.logStalled = false;
-            waitUntil(() -> domain.call(() -> domain.nodes
-                            .getFirst()
-                            .broker
-                            .getLocalView()
-                            .getCounts()
-                            .getChargeCount())
-                    == setupCount);
+            waitUntil(() -> {
+                // The queue starts a limited number of requests in one turn, and continues from a timer.
+                domain.advanceTimers(1);
+                return domain.call(() -> domain.nodes
+                                .getFirst()
+                                .broker
+                                .getLocalView()
+                                .getCounts()
+                                .getChargeCount())
+                        == setupCount;
+            });
             assertThat(socket.readStatus(socket.writeRequest("GET", "/v1/reservations/r0", CUSTOMER_TOKEN, "")))
                     .isEqualTo(200);
         }
