@@ -225,7 +225,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 admitting);
         TerminationHandler terminations =
                 new TerminationHandler(state, reader, environment, origin.getParticipant(), notices);
-        OutageHandler outages = new OutageHandler(state, reader, environment, configChanges, notices);
+        OutageHandler outages = new OutageHandler(state, reader, environment, clockGuard, configChanges, notices);
         origin.getResumer().addResumeListener(terminations::resumeTerminations);
         // A recovery may have returned releases that a connected neighbour has missed.
         origin.getResumer()

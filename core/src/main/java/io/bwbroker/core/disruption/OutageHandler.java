@@ -7,6 +7,7 @@ import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
+import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.ConfigChanges;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.StoreReader;
@@ -31,6 +32,7 @@ public final class OutageHandler {
     private final DomainState state;
     private final StoreReader reader;
     private final BrokerEnvironment environment;
+    private final ClockGuard clockGuard;
     private final ConfigChanges configChanges;
     private final OutageAnnouncer announcer;
     private final Set<String> repeatingOriginIds = new HashSet<>();
@@ -39,11 +41,13 @@ public final class OutageHandler {
             DomainState state,
             StoreReader reader,
             BrokerEnvironment environment,
+            ClockGuard clockGuard,
             ConfigChanges configChanges,
             NoticeSender notices) {
         this.state = state;
         this.reader = reader;
         this.environment = environment;
+        this.clockGuard = clockGuard;
         this.configChanges = configChanges;
         this.announcer =
                 new OutageAnnouncer(state, reader, notices, environment::getDomainTimeMs, this::removeIfWithdrawn);
@@ -54,7 +58,9 @@ public final class OutageHandler {
      * credits one that has ended over a day ago. A withdrawn one leaves the configuration only after its announcement.
      */
     public void resumeAnnouncements() {
-        long minEndS = environment.getDomainTimeMs() / 1000 - Disruptions.MAX_BACKDATING_S;
+        // No later pass would announce an outage that clocks which are ahead have skipped.
+        long minEndS = Math.min(environment.getDomainTimeMs(), clockGuard.getVerifiedMs()) / 1000
+                - Disruptions.MAX_BACKDATING_S;
         announcer.announce(
                 state.getConfig().getMessage().getOutagesList().stream()
                         .filter(outage -> outage.hasWithdrawnAtS() || outage.getEndS() > minEndS)

@@ -99,6 +99,12 @@ public final class SimulatedDomain {
         maxClockErrorMs = Math.max(maxClockErrorMs, Math.abs(offsetMs));
     }
 
+    public void setAllClockOffsetsMs(long offsetMs) {
+        for (int index = 0; index < getNodeCount(); index++) {
+            setClockOffsetMs(index, offsetMs);
+        }
+    }
+
     /** Returns the largest offset, in either direction, that the clock of any node has had. */
     public long getSimulationTimeMs() {
         return federation.getScheduler().getTimeMs();

@@ -72,14 +72,10 @@ final class RandomFaults {
             case CLOCK_JUMP ->
                 domain.setClockOffsetMs(nodeIndex, scheduler.getRandom().nextLong(-10, 11) * 3_600_000 + 1_234);
             case DOMAIN_CLOCK_JUMP -> {
-                setDomainClocks(domain, scheduler.getRandom().nextLong(-6, 7) * 86_400_000);
-                scheduleRecovery(() -> setDomainClocks(domain, 0));
+                domain.setAllClockOffsetsMs(scheduler.getRandom().nextLong(-6, 7) * 86_400_000);
+                scheduleRecovery(() -> domain.setAllClockOffsetsMs(0));
             }
         }
-    }
-
-    private static void setDomainClocks(SimulatedDomain domain, long offsetMs) {
-        IntStream.range(0, domain.getNodeCount()).forEach(index -> domain.setClockOffsetMs(index, offsetMs));
     }
 
     private int drawNodeIndex(SimulatedDomain domain) {

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Signal;
+import io.bwbroker.simulation.federation.SignalNetwork;
 import io.bwbroker.simulation.federation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +43,28 @@ class OutageChangeTest {
         chain.base.runForMs(5_000);
 
         assertThat(announcedLinks).startsWith("d3-destination").contains("l2");
+    }
+
+    @Test
+    void newLeaderWhoseClocksAreAheadAnnouncesAnOutage() {
+        WriteOffScenario chain = new WriteOffScenario();
+        chain.reserve("feed", chain.createRequest(-600));
+        SignalNetwork network = chain.base.federation.getNetwork();
+        network.setInterceptor(envelope -> envelope.signal().getType() == Signal.Type.DISRUPTED);
+        chain.declareOutage("d3", "cut", "d3-destination", chain.getNowS(), chain.getNowS() + 600);
+
+        chain.base.federation.getDomain("d3").setAllClockOffsetsMs(6 * 86_400_000L);
+        chain.base.runForMs(1_000);
+        chain.base.getGroup("d3").electLeader(0);
+        chain.base.runForMs(1_000);
+        chain.base.federation.getDomain("d3").setAllClockOffsetsMs(0);
+        assertThat(chain.getReservation("feed").getDisruptionsList()).isEmpty();
+        network.setInterceptor(_ -> false);
+        chain.base.runForMs(5_000);
+
+        assertThat(chain.getReservation("feed").getDisruptionsList())
+                .extracting(Disruption::getLink)
+                .containsExactly("d3-destination");
     }
 
     @ParameterizedTest

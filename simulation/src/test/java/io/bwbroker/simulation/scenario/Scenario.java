@@ -15,7 +15,6 @@ import io.bwbroker.simulation.federation.Conditions;
 import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.Federation;
 import io.bwbroker.simulation.federation.FederationSpec;
-import io.bwbroker.simulation.federation.SimulatedDomain;
 import io.bwbroker.simulation.federation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,10 +110,7 @@ final class Scenario {
     }
 
     void setClockOffsetMs(String domainId, long offsetMs) {
-        SimulatedDomain domain = federation.getDomain(domainId);
-        for (int index = 0; index < domain.getNodeCount(); index++) {
-            domain.setClockOffsetMs(index, offsetMs);
-        }
+        federation.getDomain(domainId).setAllClockOffsetsMs(offsetMs);
     }
 
     /** Runs a call at the leader of d0 until the brokers are idle or wait. */
