@@ -208,6 +208,21 @@ public final class FederationModel implements Observer {
         }
     }
 
+    /** An inherited attempt has no deadline (rule 8), so its request's begins when the refusal arrives, however late that is. */
+    @Override
+    public void onSignalReceived(SimulatedNode node, Envelope envelope) {
+        DomainModel receiver = domains.get(envelope.to());
+        if (receiver == null || envelope.signal().getType() != Signal.Type.REFUSED) {
+            return;
+        }
+        for (Hold hold : receiver.listHolds()) {
+            Reservation request = receiver.findReservation(hold.getAllocation().getReservationId());
+            if (request != null && hold.getAttempt().equals(envelope.signal().getAttempt())) {
+                receiver.recordProgress(request, node.getSimulationTimeMs());
+            }
+        }
+    }
+
     /** As docs/carrier/overload.md defines it for the deadline. */
     private static boolean isProgress(Signal answer) {
         return switch (answer.getType()) {

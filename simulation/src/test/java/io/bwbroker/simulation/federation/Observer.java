@@ -11,5 +11,7 @@ public interface Observer {
 
     default void onSignalSent(SimulatedNode node, Envelope envelope) {}
 
+    default void onSignalReceived(SimulatedNode node, Envelope envelope) {}
+
     default void onStepFinished(SimulatedNode node) {}
 }

@@ -159,6 +159,7 @@ public final class SignalNetwork {
         receiver.execute(() -> {
             if (receiver.isLeader()) {
                 federation.trace("%s receives %s", receiver, envelope);
+                federation.getObserver().onSignalReceived(receiver, envelope);
                 receiver.getBroker().onSignal(envelope.from(), envelope.signal());
             }
         });
