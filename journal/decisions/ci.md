@@ -39,13 +39,17 @@ The cores that a job used on average, at a load of 50 to 100 from other work:
 | A fault scenario on the image, such as `leader-kill` | 2.6, with 65 CPU-seconds | 8. With fewer, `chaos` would lower its rate. |
 | `charge-drift`, which restarts its 36 nodes as JVMs | 5 | 16, as before |
 
+The background needs about 12,000 CPU-seconds: over 5,200 for the random simulations, 2,200 for the image, 1,100 for the quick tests, 900 for the scenarios and 530 for the model.
+With the clusters' own CPU time that fills the machine for about 15 minutes, and the fault scenarios and the full federation add about 7. That estimate leaves little margin,
+so a new cluster test costs its duration times its cores, and more seeds cost their CPU time.
+
 ## The quick tests
 
 `scripts/test-quick` took 334 s, of which the simulation's scenarios ran for 299 s on one thread.
 
 | Change | Effect by itself |
 | --- | --- |
-| JUnit's parallel execution on 32 threads | The scenarios took 73 s, but the command used 950 CPU-seconds. It now uses fewer threads. |
+| JUnit's parallel execution on 32 threads | The scenarios took 73 s, but the command used 950 CPU-seconds. It now uses 8 threads. |
 | Maven without the optimizing compiler | A clean `test-compile` used 48 CPU-seconds instead of 106, and took 37 s instead of 27 s. |
 | 20 instead of 100 seeds of two tests, and no `OutageBudgetTest`; the stage `simulation` runs them all | Those three classes took 111 of the 299 s. |
 
