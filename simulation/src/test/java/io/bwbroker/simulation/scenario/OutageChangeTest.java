@@ -11,6 +11,7 @@ import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.federation.SignalNetwork;
+import io.bwbroker.simulation.federation.SimulatedDomain;
 import io.bwbroker.simulation.federation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,15 +50,17 @@ class OutageChangeTest {
     void newLeaderWhoseClocksAreAheadAnnouncesAnOutage() {
         WriteOffScenario chain = new WriteOffScenario();
         chain.reserve("feed", chain.createRequest(-600));
+        SimulatedDomain owner = chain.base.federation.getDomain("d3");
         SignalNetwork network = chain.base.federation.getNetwork();
         network.setInterceptor(envelope -> envelope.signal().getType() == Signal.Type.DISRUPTED);
         chain.declareOutage("d3", "cut", "d3-destination", chain.getNowS(), chain.getNowS() + 600);
 
-        chain.base.federation.getDomain("d3").setAllClockOffsetsMs(6 * 86_400_000L);
+        owner.setAllClockOffsetsMs(6 * 86_400_000L);
         chain.base.runForMs(1_000);
+        owner.crash(owner.getLeader().getIndex());
         chain.base.getGroup("d3").electLeader(0);
         chain.base.runForMs(1_000);
-        chain.base.federation.getDomain("d3").setAllClockOffsetsMs(0);
+        owner.setAllClockOffsetsMs(0);
         assertThat(chain.getReservation("feed").getDisruptionsList()).isEmpty();
         network.setInterceptor(_ -> false);
         chain.base.runForMs(5_000);
