@@ -27,6 +27,11 @@ The watchdog stops with the rest of the process. The first run of stop-5's scrip
 At the limit on live reservations, the serial collector's full collections took 250 to 430 ms, and the last heartbeat may be 180 ms old. So `HeapTrimmer` starts them itself at 80% of the heap, after a heartbeat
 that stretches the timeouts. With a check every 2 s, three of a leader's last six collections still came unannounced, so a filling heap is checked four times a second.
 
+## Slow syncs
+
+Of the next four runs of stop-5's script, three had no election. In the fourth the leader handed over because its syncs took 100 ms, which was the time for which it was paused.
+A leader that lags now counts a sync as slow only if it exceeds the lag.
+
 ## What is left
 
 A turn is not bounded. With 5% of a processor, a group of 256 members with the largest labels, whose entries have 1.4 and 2.9 MB, still got no answer within 8 s, and the leader's other calls wait for its turns.

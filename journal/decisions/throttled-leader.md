@@ -24,12 +24,13 @@ The leader hands over only if no majority is left without such a report, and wai
 
 ## Result
 
-Three nodes on a machine with a load of 70, eight clients with groups of 256, and a second customer; one run each:
+Three nodes on a machine with a load of 70 to 95, eight clients with groups of 256, and a second customer, for 25 s:
 
 | | Takeover | Second customer's median | Maximum |
 | --- | --- | --- | --- |
-| Without a handover | None in 25 s | 1.29 s | 3.6 s |
-| With it | After 12.4 s | 0.09 s | 2.9 s |
+| The first version, two runs | None | 1.29 s; 1.29 s | 4.3 s; 3.6 s |
+| The final one, three runs | After 12.4, 15.1 and 18.2 s | 0.09; 0.07; 0.15 s | 2.9; 4.3; 2.8 s |
+| **Its fourth run** | **None** | 1.75 s | 3.0 s |
 
-Messages of a node that stalls are ignored, and in an earlier run the cold nodes counted as stalling for their first 6 s.
+Messages of a node that stalls are ignored, and in an earlier run the cold nodes counted as stalling for their first 6 s. That probably explains the late and the missed takeovers; no idle machine was tried.
 A domain with two running nodes has no third party, and one whose followers are more than about 40 ms apart fails every comparison. Both need a transfer by the operator.

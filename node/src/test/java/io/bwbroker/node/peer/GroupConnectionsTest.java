@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bwbroker.node.security.CertificateAuthority;
 import io.bwbroker.node.security.TestDomain;
 import io.bwbroker.raft.replica.GroupTransport;
+import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -30,6 +31,24 @@ class GroupConnectionsTest extends PeerTestBase {
             assertThat(second.messages.take()).isEqualTo(ByteBuffer.wrap(content));
             assertThat(second.messages.take()).isEqualTo(ByteBuffer.allocate(3));
         }
+    }
+
+    @Test
+    void sendsConcurrentlyWhileStateThreadStalls() throws Exception {
+        TestPeer first = startPeer(domainA, 0, createDirectory());
+        TestPeer second = startPeer(domainA, 1, createDirectory());
+        first.waitForLastEvent("+1");
+        first.pause();
+
+        first.network.getGroupTransport().sendConcurrently(1, ByteBuffer.allocate(3));
+
+        // Without epoll, the transport drops the message.
+        if (Epoll.isAvailable()) {
+            assertThat(second.messages.take()).isEqualTo(ByteBuffer.allocate(3));
+        }
+        first.resume();
+        first.runOnLoop(() -> first.network.getGroupTransport().send(1, ByteBuffer.allocate(4)));
+        assertThat(second.messages.take()).isEqualTo(ByteBuffer.allocate(4));
     }
 
     @Test

@@ -171,7 +171,10 @@ final class HealthMonitor {
         BitSet missingNeighbours = probe.findReachableNeighbours();
         missingNeighbours.flip(0, probe.getNeighbourCount());
         int syncMs = log.getSyncTimer().getLowerBoundMs();
-        return new Health(missingNeighbours, syncMs >= SLOW_SYNC_MS ? syncMs : 0, measureLossRate());
+        // The stalls of a starved process also lengthen its syncs, and then say nothing about the disk.
+        int lagMs = clock.getLocalLagMs();
+        boolean isDiskSlow = syncMs >= SLOW_SYNC_MS && (lagMs < ReplicaClock.LAG_UNIT_MS || syncMs > lagMs);
+        return new Health(missingNeighbours, isDiskSlow ? syncMs : 0, measureLossRate());
     }
 
     /** Loss on one connection may be the follower's, and one loss on each may have been a short partition. */

@@ -35,6 +35,22 @@ class BusyMemberTest {
     }
 
     @Test
+    void starvedLeaderDoesNotBlameItsDisk() {
+        fixture.startLoad(20);
+        for (int count = 0; count < 100; count++) {
+            if (count == 20) {
+                group.setDiskLatency(leader, 100);
+            }
+            group.pauseMember(leader);
+            fixture.scheduler.runFor(95);
+            group.resumeMember(leader);
+            fixture.scheduler.runFor(5);
+        }
+
+        assertThat(group.getStatus(leader).term()).isEqualTo(term);
+    }
+
+    @Test
     void leaderIsReplacedOnceItsKeepAlivesEnd() {
         int follower = fixture.getFollower(1);
         runLongTurn(List.of(leader));
