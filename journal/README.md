@@ -37,6 +37,9 @@
 - [Thousands of followers of one event feed](decisions/event-followers.md)
 - [Keeping callers from occupying the state thread](decisions/edge-loop.md)
 - [Markers instead of timers, and one queue for all work](decisions/path-markers.md)
+- [A busy leader stays the leader](decisions/busy-leader.md)
+- [A leader with a throttled uplink](decisions/throttled-leader.md)
+- [Changes at the limit on live reservations](decisions/live-limit.md)
 
 ## Replication and storage
 
