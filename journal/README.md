@@ -65,6 +65,7 @@
 - [Recovering groups, replacements and outages](decisions/recovering-groups.md)
 - [Witnesses](decisions/witnesses.md)
 - [Deposits of whole rows](decisions/whole-rows.md)
+- [Where a scan starts](decisions/scan-start.md)
 
 ## Speed
 
