@@ -107,6 +107,10 @@ public final class ApiCall {
         return new Query(exchange.getUri());
     }
 
+    public long getStartNanos() {
+        return startNanos;
+    }
+
     public long getElapsedNanos() {
         return System.nanoTime() - startNanos;
     }

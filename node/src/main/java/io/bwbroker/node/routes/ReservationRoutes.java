@@ -65,7 +65,7 @@ public final class ReservationRoutes {
         String requestId = call.getParameter();
         call.<Reservation>callBroker(
                 callback -> broker.reserve(getCustomer(call), requestId, request, callback), reservation -> {
-                    counters.countSetup(reservation, call.getElapsedNanos());
+                    counters.countSetup(reservation, call.getStartNanos(), System.nanoTime());
                     sendDocument(call, getStatus(ReservationDocuments.getOutcome(reservation)), reservation);
                 });
     }
@@ -76,7 +76,8 @@ public final class ReservationRoutes {
                 callback ->
                         broker.reserveGroup(getCustomer(call), groupId, body.requests(), body.revisions(), callback),
                 group -> {
-                    group.getReservationsList().forEach(member -> counters.countSetup(member, call.getElapsedNanos()));
+                    group.getReservationsList()
+                            .forEach(member -> counters.countSetup(member, call.getStartNanos(), System.nanoTime()));
                     sendGroup(call, getStatus(ReservationDocuments.getOutcome(group)), group);
                 });
     }

@@ -111,7 +111,7 @@ public final class Scrape {
         }
         exposition.addHistogram(
                 "setup_duration_seconds",
-                "Time from a complete PUT to its answer on the leader.",
+                "Time from the first PUT of a request on the leader to its outcome.",
                 ApiCounters.DURATION_BOUNDS_S.toArray(),
                 durationCounts.toArray(),
                 durationSumS);
