@@ -1288,6 +1288,7 @@ components:
         path: {type: [array, "null"], items: {type: string}}
         max_price_micros: {type: integer, format: int64}
         max_cost_micros: {$ref: "#/components/schemas/MaxCost"}
+        expected_path: {type: [array, "null"], items: {type: string}, description: "As path, but later changes of the feed may leave it. Not with path, extends or replaces."}
         extends: {type: string}
         diverse_from: {type: string}
         diverse_from_path: {type: [array, "null"], items: {type: string}}
@@ -1394,6 +1395,7 @@ components:
         reroute_percent: {$ref: "#/components/schemas/ReroutePercent"}
         max_total_micros: {type: integer, format: int64, description: "Limits the sum of the totals of this revision's new reservations."}
         max_cost_micros: {$ref: "#/components/schemas/MaxCost"}
+        expected_paths: {type: [array, "null"], items: {type: array, items: {type: string}}, description: "The path of each new reservation, in the order of the quote. Later changes may leave them."}
         expected_changed_by: {type: string, description: "The revision gets 400 if the feed's changed_by differs."}
         expected_start: {$ref: "#/components/schemas/RequestTime", description: "The same for the feed's start."}
         expected_end: {$ref: "#/components/schemas/RequestTime", description: "The same for the feed's end."}
@@ -1428,6 +1430,7 @@ components:
         reroute_percent: {$ref: "#/components/schemas/ReroutePercent"}
         max_total_micros: {type: integer, format: int64}
         max_cost_micros: {$ref: "#/components/schemas/MaxCost"}
+        expected_paths: {type: [array, "null"], items: {type: array, items: {type: string}}, description: "The path of each new reservation, in the order of the quote. Later changes may leave them."}
         expected_changed_by: {type: string, description: "The revision gets 400 if the feed's changed_by differs."}
         expected_start: {$ref: "#/components/schemas/RequestTime", description: "The same for the feed's start."}
         expected_end: {$ref: "#/components/schemas/RequestTime", description: "The same for the feed's end."}

@@ -1,5 +1,6 @@
 package io.bwbroker.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
 import java.time.Instant;
@@ -25,7 +26,10 @@ public record ReservationRequest(
         @Nullable Map<String, String> labels,
         @Nullable Boolean alternatives,
         @Nullable Integer reroutePercent,
-        @Nullable Long maxCostMicros) {
+        @Nullable Long maxCostMicros,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
+        List<String> expectedPath) {
 
     /** Begins a request between two sites. It needs a {@code duration} or an {@code end}. */
     public static Builder between(String source, String destination, long mbps) {
@@ -67,7 +71,8 @@ public record ReservationRequest(
                 labels,
                 true,
                 reroutePercent,
-                maxCostMicros);
+                maxCostMicros,
+                expectedPath);
     }
 
     /** Each setter takes null for "not set". */
@@ -81,6 +86,7 @@ public record ReservationRequest(
         private @Nullable List<String> path;
         private @Nullable Long maxPriceMicros;
         private @Nullable Long maxCostMicros;
+        private @Nullable List<String> expectedPath;
         private @Nullable String extendedRequestId;
         private @Nullable String diverseFrom;
         private @Nullable List<String> diverseFromPath;
@@ -175,6 +181,12 @@ public record ReservationRequest(
             return this;
         }
 
+        /** Fixes the path of a group's member. Unlike {@link #path}, it does not stay with the feed. */
+        public Builder expectedPath(@Nullable List<String> path) {
+            expectedPath = path == null ? null : List.copyOf(path);
+            return this;
+        }
+
         public ReservationRequest build() {
             return new ReservationRequest(
                     source,
@@ -193,7 +205,8 @@ public record ReservationRequest(
                     labels,
                     null,
                     reroutePercent,
-                    maxCostMicros);
+                    maxCostMicros,
+                    expectedPath);
         }
     }
 }

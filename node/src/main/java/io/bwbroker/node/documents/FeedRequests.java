@@ -31,6 +31,7 @@ public final class FeedRequests {
             "expected_start",
             "expected_end",
             "expected_booked_count",
+            "expected_paths",
             "release",
             "clear");
 
@@ -81,6 +82,9 @@ public final class FeedRequests {
             case "expected_changed_by" -> revision.setExpectedChangedBy(field.getString());
             case "expected_start" -> revision.setExpectedStartS(field.getTimeS());
             case "expected_booked_count" -> revision.setExpectedBookedCount(field.getLong());
+            case "expected_paths" ->
+                field.getElements()
+                        .forEach(path -> revision.addExpectedPathsBuilder().addAllLinks(path.getStrings()));
             case "expected_end" -> revision.setExpectedEndS(field.getTimeS());
             case "max_cost_micros" -> revision.setMaxCostMicros(field.getLong());
             case "revision_id" -> revision.setRevisionId(field.getString());

@@ -31,8 +31,9 @@ public final class ReservationRequests {
             "labels",
             "reroute_percent",
             "alternatives");
-    private static final List<String> MEMBER_FIELDS =
-            Stream.concat(FIELDS.stream(), Stream.of("max_cost_micros")).toList();
+    private static final List<String> MEMBER_FIELDS = Stream.concat(
+                    FIELDS.stream(), Stream.of("max_cost_micros", "expected_path"))
+            .toList();
 
     /** The members by request ID and the revisions by feed ID, in the order of the body. */
     public record GroupRequest(Map<String, ReservationRequest> requests, Map<String, FeedRevision> revisions) {}
@@ -102,6 +103,12 @@ public final class ReservationRequests {
             case "path" -> request.setPath(Path.newBuilder().addAllLinks(field.getStrings()));
             case "max_price_micros" -> request.setMaxPriceMicros(field.getLong());
             case "max_cost_micros" -> request.setMaxCostMicros(field.getLong());
+            case "expected_path" -> {
+                // Generated clients send an empty list for a list that was not set.
+                if (!field.getStrings().isEmpty()) {
+                    request.setExpectedPath(Path.newBuilder().addAllLinks(field.getStrings()));
+                }
+            }
             case "extends" -> request.setExtendedRequestId(field.getString());
             case "diverse_from" -> request.setDiverseFrom(field.getString());
             case "diverse_from_path" ->

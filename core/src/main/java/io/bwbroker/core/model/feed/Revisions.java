@@ -77,6 +77,7 @@ public final class Revisions {
                 .clearExpectedStartS()
                 .clearExpectedEndS()
                 .clearExpectedBookedCount()
+                .clearExpectedPaths()
                 .build();
         return !fields.equals(FeedRevision.getDefaultInstance())
                 && List.of("max_price_micros", "reroute_percent").containsAll(fields.getClearedFieldsList())

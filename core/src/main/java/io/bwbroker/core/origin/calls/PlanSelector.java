@@ -83,9 +83,9 @@ final class PlanSelector {
         progressByFeedId.put(feedId, new Progress(step, progress.variant));
         if (unquoted.isEmpty()) {
             unquotedByFeedId.remove(feedId);
-        } else {
-            unquotedByFeedId.put(feedId, new Plan(intent, unquoted, ending));
+            return resolver.applyExpectedPaths(plan, revision);
         }
+        unquotedByFeedId.put(feedId, new Plan(intent, unquoted, ending));
         return plan;
     }
 

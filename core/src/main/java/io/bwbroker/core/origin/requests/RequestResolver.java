@@ -73,6 +73,10 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
                 .setRequestId(requestId)
                 .setRequest(request)
                 .setArrivalMs(nowMs);
+        if (request.hasExpectedPath()
+                && (request.hasPath() || request.hasExtendedRequestId() || request.hasReplaces())) {
+            throw new InvalidInputException("expected_path", "cannot be combined with path, extends or replaces");
+        }
         if (request.hasExtendedRequestId()) {
             resolveExtension(reservation, request);
         } else if (request.hasReplaces()) {
@@ -82,7 +86,8 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
                     .setSource(request.getSource())
                     .setDestination(request.getDestination())
                     .setMbps(request.getMbps())
-                    .addAllPath(request.getPath().getLinksList());
+                    .addAllPath(
+                            (request.hasExpectedPath() ? request.getExpectedPath() : request.getPath()).getLinksList());
             setInterval(reservation, request, request.hasStartS() ? request.getStartS() : nowS);
         }
         checkSites(reservation.getSource(), reservation.getDestination());
@@ -221,6 +226,36 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
         return new FeedPlanner.Plan(intent, members, plan.releases());
     }
 
+    /** Returns {@code plan} with each member fixed to its element of the {@code expected_paths} of {@code revision}, if that has any. */
+    public FeedPlanner.Plan applyExpectedPaths(FeedPlanner.Plan plan, FeedRevision revision) {
+        if (revision.getExpectedPathsCount() == 0) {
+            return plan;
+        }
+        if (revision.getExpectedPathsCount() != plan.members().size()) {
+            throw new InvalidInputException(
+                    "expected_paths",
+                    "has %d paths, but the revision now buys %d reservations"
+                            .formatted(
+                                    revision.getExpectedPathsCount(),
+                                    plan.members().size()));
+        }
+        List<Reservation> members = new ArrayList<>();
+        for (Path path : revision.getExpectedPathsList()) {
+            Reservation.Builder member = plan.members().get(members.size()).toBuilder();
+            member.clearPath()
+                    .addAllPath(path.getLinksList())
+                    .getRequestBuilder()
+                    .setExpectedPath(path);
+            members.add(member.build());
+            ReservationRequest effective = Requests.getEffective(members.getLast());
+            if (effective.hasPath() && !effective.getPath().equals(path)) {
+                throw new InvalidInputException("expected_paths", "differs from the feed's fixed path");
+            }
+            createRouteSearch(members.getLast());
+        }
+        return new FeedPlanner.Plan(plan.intent(), members, plan.releases());
+    }
+
     /** Returns the members of the unsplit {@code plan} that splitting its gaps would change. A fixed path leaves the primary one route. */
     public List<Reservation> listSplittableMembers(FeedState feed, FeedRevision revision, FeedPlanner.Plan plan) {
         if (plan.members().isEmpty() || plan.intent().getBackupsCount() == 0 || revision.hasPath()) {
@@ -290,6 +325,7 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
     public static boolean hasFixedPath(Reservation reservation) {
         ReservationRequest request = Requests.getEffective(reservation);
         return request.hasPath()
+                || reservation.getRequest().hasExpectedPath()
                 || (request.hasExtendedRequestId() && !reservation.getMayShareLinks())
                 || reservation.getRemainder()
                 // Its price limit counts on the credit that the domains of this path have quoted.
@@ -313,11 +349,12 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
                     ? exclusions.withRoute(topology.resolveRoute("diverse_from_path", state.getDomainId(), links))
                     : topology.createExclusions(state.getDomainId(), links);
         }
+        boolean hasExpectedPath = reservation.getRequest().hasExpectedPath();
         Route fixedRoute = null;
         Route firstRoute = null;
         Exclusions withFailedLinks = null;
         if (hasFixedPath(reservation)) {
-            String field = request.hasPath() ? "path" : "extends";
+            String field = request.hasPath() ? "path" : hasExpectedPath ? "expected_path" : "extends";
             fixedRoute = topology.resolveRoute(
                     field,
                     state.getDomainId(),
@@ -385,7 +422,10 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
             search.setFallbackExclusions(choices.stream().distinct().skip(1).toList());
         }
         if (fixedRoute != null && reservation.getRequest().hasExtendedRequestId()) {
-            search.setOutageExclusions(Stream.of(diverse, exclusions).distinct().toList());
+            if (!hasExpectedPath) {
+                search.setOutageExclusions(
+                        Stream.of(diverse, exclusions).distinct().toList());
+            }
             if (!diverse.allowsRoute(fixedRoute) && hasGivenUpDiversity(reservation)) {
                 search.setFallbackExclusions(List.of(exclusions));
             }

@@ -1,0 +1,18 @@
+# A purchase names the paths of its quote
+
+**Problem.** An origin draws one of the shortest routes for each call. A model tester quoted a feed and then booked it: 2 of 8 purchases took another route, with a refund of 11.07 instead of 24.75.
+`max_cost_micros` limits the price, but not the carriers or their refund terms.
+
+| Option | Verdict |
+| --- | --- |
+| Send `path` | It stays with the feed and binds later changes (`bugs/console/console-9-quote-as-limit.md`). A revision has no such field for a backup. |
+| Send `path`, and clear it in a second revision | The second call can be lost. |
+| Seed the route from the request | Quote and purchase still differ when load or reachability changes, and nobody is told. |
+| **`expected_path` and `expected_paths`** | Chosen. They fix the route of one purchase, and nothing inherits them. |
+
+The feeds of a match are quoted alone, so their fixed routes can lack the capacity for all, where the origin would have spread them. After such a refusal the console's next quote says that routes may differ, and fixes none.
+
+Refund terms are not a precondition at the origin, which would need a further check in every offer. The console quotes the fixed routes again just before the purchase and compares the terms.
+A carrier that changes its tiers between those two calls goes unnoticed.
+
+`ExpectedPathTest` and `ConsoleFiguresIT` have the cases.
