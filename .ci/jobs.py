@@ -45,7 +45,7 @@ CORE_COUNTS = {
     # These have 18 JVMs, or a browser.
     "integration/BenchIT": 4,
     "integration/CarrierIT": 4,
-    "integration/ConsoleIT": 4,
+    "integration/Console*IT": 4,
     "integration/DistributionIT": 4,
     "integration/DocumentationIT": 4,
     # These run one at a time, so their sum could outlast the queue.

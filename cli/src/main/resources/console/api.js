@@ -1,10 +1,12 @@
 const TOKEN_STORAGE_KEY = "bwbroker.session";
 /** The server answers these without waiting for a broker for long, so a longer silence means that it is suspended. */
-const POLLED_OPERATIONS = ["overview", "search", "label", "get", "outcome", "calendar"];
+const POLLED_OPERATIONS = ["overview", "search", "label", "get", "history", "outcome", "calendar"];
 const POLL_TIMEOUT_MS = 10_000;
 
 /** Read once: a later sign-in in another tab may be that of another customer than this page shows. */
 let sessionToken = localStorage.getItem(TOKEN_STORAGE_KEY);
+/** Starts this console again, apart from its port. */
+let consoleCommand = "bwbroker console --dir DIR";
 
 /** The server answered with the HTTP status `status`. */
 export class ApiError extends Error {
@@ -35,15 +37,16 @@ export async function callApi(operation, parameters = {}, secret = sessionToken)
   }).catch(() => {
     // The purchases without an answer are in `localStorage`, which another port does not share.
     throw new Error(
-      `The console's process does not answer. Run "bwbroker console" again with --port ${location.port}, and open the link that it prints.`,
+      `The console's process does not answer. Run "${consoleCommand} --port ${location.port}", and open the link that it prints.`,
     );
   });
   const body = await response.json();
   if (response.status === 401) {
-    throw new ApiError(
-      401,
-      `Reload this page, or open the latest link that "bwbroker console" printed: ${body.detail}.`,
-    );
+    const advice =
+      sessionToken === localStorage.getItem(TOKEN_STORAGE_KEY)
+        ? 'Each link works once, and only for the run that printed it. Open the last one that "bwbroker console" has printed.'
+        : "Another tab has signed in since. Reload this page.";
+    throw new ApiError(401, `This page is not signed in. ${advice}`);
   }
   if (!response.ok) {
     throw new ApiError(response.status, body.detail);
@@ -63,5 +66,11 @@ export async function signIn() {
       localStorage.setItem(TOKEN_STORAGE_KEY, session.token);
     }
   }
-  return callApi("context");
+  const context = await callApi("context").catch((failure) => {
+    throw key && failure.status === 401
+      ? new Error(`This link has already been used, or is from an earlier run. ${failure.message}`)
+      : failure;
+  });
+  consoleCommand = context.command;
+  return context;
 }

@@ -1,4 +1,13 @@
-import { cancelAction, createError, createHtml, createRow, getElement, getInput, runAction } from "./dom.js";
+import {
+  cancelAction,
+  createError,
+  createHtml,
+  createRow,
+  createWarnings,
+  getElement,
+  getInput,
+  runAction,
+} from "./dom.js";
 import { FeedFields } from "./feed-fields.js";
 import { formatMoney, formatRefundTerms, sumMicros } from "./format.js";
 import { PurchaseError } from "./purchases.js";
@@ -21,6 +30,8 @@ export class BookingForm {
   /** @type {Purchase | undefined} The purchase that the remaining rows complete. */
   #partialPurchase;
   #buying = false;
+  /** False after the quoted routes, each chosen alone, have lacked the capacity for all members together. */
+  #fixesRoutes = true;
 
   /** @param {App} app */
   constructor(app) {
@@ -95,6 +106,7 @@ export class BookingForm {
   #resetForm(title, feeds, label, newMatch, warning) {
     cancelAction(this.#form);
     this.#partialPurchase = undefined;
+    this.#fixesRoutes = true;
     this.#label = label;
     this.#draftTitle = feeds.length === 0 ? title : undefined;
     this.#fields = new FeedFields(feeds, () => this.#handleEdit(), warning);
@@ -143,9 +155,14 @@ export class BookingForm {
     );
   }
 
+  #fetchQuotes() {
+    this.#fields.checkOrigins(this.#app.context.directory);
+    return Quotation.fetchQuotes(this.#fields.readFeeds());
+  }
+
   /** @param {AbortSignal} signal */
   async #showQuote(signal) {
-    const quotation = await Quotation.fetchQuotes(this.#fields.readFeeds());
+    const quotation = await this.#fetchQuotes();
     signal.throwIfAborted();
     const { members, unavailable, netMicros } = quotation;
     const { currency } = this.#app.context.directory;
@@ -153,7 +170,8 @@ export class BookingForm {
       .filter(({ quote }) => quote.available)
       .flatMap(listRoutes)
       .flatMap((route) => route.hops);
-    const title = `${this.#draftTitle ? "Total" : "Difference"}${unavailable.length > 0 ? " of the available ones" : ""}`;
+    const scope = unavailable.length > 0 ? " of the available ones" : this.#partialPurchase ? " of the rest" : "";
+    const title = `${this.#draftTitle ? "Total" : "Difference"}${scope}`;
     this.#quotation = quotation;
     this.#bookControls.disabled = !this.#maySucceed(quotation);
     this.#output.replaceChildren(...renderMembers(members, currency));
@@ -166,7 +184,12 @@ export class BookingForm {
         createRow(createHtml("strong", {}, title), createHtml("strong", {}, formatMoney(netMicros, currency))),
         runningMicros === "0" ? "" : createHtml("p", { class: "muted" }, runningNote),
         hops.length > 0 ? createHtml("p", { class: "muted" }, formatRefundTerms(hops, currency)) : "",
-        unavailable.length > 0 ? createHtml("p", { class: "warning" }, note) : "",
+        ...createWarnings([
+          unavailable.length > 0 && note,
+          !this.#fixesRoutes &&
+            "To fit together, the feeds may take other routes, with other refund terms, within these amounts.",
+          ...this.#fields.describeRerouteLimits(members, currency),
+        ]),
       );
     }
   }
@@ -194,7 +217,7 @@ export class BookingForm {
 
   async #buyQuotedFeeds() {
     const shownQuotation = this.#quotation;
-    const quotation = shownQuotation ?? (await Quotation.fetchQuotes(this.#fields.readFeeds()));
+    const quotation = shownQuotation ?? (await this.#fetchQuotes());
     const { currency } = this.#app.context.directory;
     // Book stays disabled until the next edit or quote, so that a repeated click starts no second purchase.
     this.#bookControls.disabled = true;
@@ -209,9 +232,9 @@ export class BookingForm {
       return;
     }
     const members =
-      shownQuotation?.limitMembers() ??
+      shownQuotation?.limitMembers(this.#fixesRoutes) ??
       quotation.members.map(({ origin, id, request, revision }) => ({ origin, id, request, revision }));
-    const costMicros = await this.#app.purchases
+    const costText = await this.#app.purchases
       .buyMembers(members, () => this.#dialog.open, this.#partialPurchase)
       .catch((failure) => {
         if (failure instanceof PurchaseError && failure.partial) {
@@ -221,14 +244,18 @@ export class BookingForm {
         }
         if (members.length > 1 && current.unavailable.length === 0 && failure.refusal?.reason === "capacity") {
           failure.message += " Each was available alone, but not all together.";
+          if (shownQuotation && this.#fixesRoutes) {
+            this.#fixesRoutes = false;
+            failure.message += " Choose Quote again to allow other routes.";
+          }
         }
         throw failure;
       });
     this.#draftTitle = undefined;
     if (this.#dialog.open) {
-      const notice = `Confirmed for ${formatMoney(costMicros, currency)}.`;
+      const notice = [`Confirmed for ${costText}.`, ...this.#fields.describeRerouteLimits(members, currency)].join(" ");
       const matchName = getInput("match-name").value.trim();
-      const label = matchName ? `match:${matchName}` : this.#label;
+      const label = matchName ? `match:${matchName}` : this.#label && this.#fields.findRenamedLabel(this.#label);
       this.#dialog.close();
       if (label) {
         this.#app.showLabel(label, notice);

@@ -1,6 +1,14 @@
 import { callApi } from "./api.js";
 import { createButton, createError, createHtml, createRow, createSvg, updateChildren } from "./dom.js";
-import { computeCapacityMbps, formatGbps, formatInterval, formatNumber, formatTime, formatWindow } from "./format.js";
+import {
+  computeCapacityMbps,
+  formatGbps,
+  formatInputTime,
+  formatInterval,
+  formatNumber,
+  formatTime,
+  formatWindow,
+} from "./format.js";
 
 const HOUR_MS = 3_600_000;
 const SPANS_MS = new Map([
@@ -116,16 +124,29 @@ function drawChart({ steps, windows }, fromMs, spanMs, capacityMbps) {
 }
 
 /**
- * Returns a line for each run of steps with the same peak of the committed load.
- * @param {CalendarStep[]} steps
+ * Returns a line for each interval with the same windows and the same peak of the committed load.
+ * @param {Calendar} calendar
  * @param {number} endMs the end of the last step
+ * @param {number} capacityMbps
  */
-function renderValues(steps, endMs) {
-  return steps
-    .filter((step, index) => step.committed_mbps !== steps[index - 1]?.committed_mbps)
-    .map((step, index, changes) => {
-      const interval = { start: step.time, end: changes[index + 1]?.time ?? new Date(endMs).toISOString() };
-      return createRow(createHtml("span", {}, formatInterval(interval)), `peak ${formatGbps(step.committed_mbps)}`);
+function renderValues({ steps, windows }, endMs, capacityMbps) {
+  const stepTimesMs = steps.map(({ time }) => Date.parse(time));
+  const timesMs = [...new Set([...stepTimesMs, ...windows.flatMap(({ start, end }) => [start, end].map(Date.parse))])]
+    .filter((timeMs) => timeMs >= stepTimesMs[0] && timeMs < endMs)
+    .sort((first, second) => first - second);
+  const texts = timesMs.map((timeMs) => {
+    const peakMbps = steps[stepTimesMs.findLastIndex((stepMs) => stepMs <= timeMs)].committed_mbps;
+    const causes = windows
+      .filter(({ start, end }) => Date.parse(start) <= timeMs && timeMs < Date.parse(end))
+      .map(({ outage }) => (outage ? ", outage" : ", maintenance"));
+    return `peak ${formatGbps(peakMbps)}, capacity ${formatGbps(computeCapacityMbps(capacityMbps, windows, timeMs))}${[...new Set(causes)].join("")}`;
+  });
+  return timesMs
+    .map((timeMs, index) => ({ start: new Date(timeMs).toISOString(), text: texts[index] }))
+    .filter(({ text }, index) => text !== texts[index - 1])
+    .map(({ start, text }, index, changes) => {
+      const interval = { start, end: changes[index + 1]?.start ?? new Date(endMs).toISOString() };
+      return createRow(createHtml("span", {}, formatInterval(interval)), createHtml("span", {}, text));
     });
 }
 
@@ -136,13 +157,17 @@ function renderValues(steps, endMs) {
  */
 export function createCalendar(owner, linkId) {
   const chart = createHtml("div");
-  const values = createHtml("div");
+  const values = createHtml("div", { class: "calendar-values stack" });
+  const day = createHtml("input", { id: "calendar-day", type: "date" });
   const controls = createHtml("div", { class: "row periods" });
   let fromMs = Math.floor(Date.now() / HOUR_MS) * HOUR_MS;
   let spanMs = 24 * HOUR_MS;
   /** @type {number | undefined} undefined while the owner does not answer */
   let capacityMbps;
   let runningCount = 0;
+  const showDay = () => {
+    day.value = formatInputTime(fromMs).split("T")[0];
+  };
 
   async function loadChart() {
     if (capacityMbps === undefined) {
@@ -160,7 +185,7 @@ export function createCalendar(owner, linkId) {
     }).then(
       (calendar) => [
         drawChart(calendar, requestedFromMs, requestedSpanMs, requestedCapacityMbps),
-        ...renderValues(calendar.steps, requestedFromMs + requestedSpanMs),
+        ...renderValues(calendar, requestedFromMs + requestedSpanMs, requestedCapacityMbps),
       ],
       (failure) => [createError(failure)],
     );
@@ -178,6 +203,9 @@ export function createCalendar(owner, linkId) {
   function selectPeriod(newFromMs, newSpanMs) {
     const earliestMs = Math.ceil((Date.now() - RETENTION_MS) / HOUR_MS) * HOUR_MS;
     [fromMs, spanMs] = [Math.max(earliestMs, newFromMs), newSpanMs];
+    if (document.activeElement !== day) {
+      showDay();
+    }
     for (const [button, span] of spanButtons) {
       button.ariaPressed = String(span === spanMs);
     }
@@ -190,6 +218,14 @@ export function createCalendar(owner, linkId) {
       span,
     ]),
   );
+  showDay();
+  day.addEventListener("blur", showDay);
+  day.addEventListener("change", () => {
+    const startMs = Date.parse(`${day.value}T00:00`);
+    if (!Number.isNaN(startMs)) {
+      selectPeriod(startMs, spanMs);
+    }
+  });
   controls.append(
     createButton("‹", () => selectPeriod(fromMs - spanMs, spanMs), { "aria-label": "Earlier" }),
     ...spanButtons.keys(),
@@ -199,6 +235,7 @@ export function createCalendar(owner, linkId) {
     elements: [
       createHtml("h3", {}, "Calendar (local time)"),
       controls,
+      createHtml("label", { class: "row muted" }, "First day", day),
       chart,
       createHtml("details", {}, createHtml("summary", {}, "Values"), values),
       createHtml(

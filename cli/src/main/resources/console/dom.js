@@ -56,7 +56,7 @@ export function getInput(id) {
 }
 
 /**
- * Replaces the children of `parent` only if they differ, so that a poll does not disturb a selection. The focus
+ * Replaces the children of `parent` only if they differ, so that a poll disturbs no selection or scrolled list. The focus
  * stays on its button, or else at its index, so that Tab can leave a list that changes every second. While a button in
  * `parent` is pressed, the update is left to the next poll: a browser sends no click to an element that was replaced.
  * @param {Element} parent
@@ -72,7 +72,9 @@ export function updateChildren(parent, children) {
   ) {
     const focusedIndex = [...parent.querySelectorAll("button")].findIndex((button) => button.matches(":focus"));
     const focusedText = document.activeElement?.textContent;
+    const scrollTop = parent.querySelector(".windows")?.scrollTop ?? 0;
     parent.replaceChildren(...children);
+    parent.querySelector(".windows")?.scrollTo(0, scrollTop);
     if (focusedIndex >= 0) {
       const buttons = [...parent.querySelectorAll("button")];
       const getDistance = (/** @type {HTMLButtonElement} */ button) => Math.abs(buttons.indexOf(button) - focusedIndex);

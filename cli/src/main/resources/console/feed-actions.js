@@ -1,17 +1,47 @@
-import { callApi } from "./api.js";
-import { createButton, createError, createHtml, createRow, runAction, showLateResult } from "./dom.js";
-import { formatMoney, sumMicros } from "./format.js";
+import { ApiError, callApi } from "./api.js";
+import { createButton, createError, createHtml, createRow, createWarnings, runAction, showLateResult } from "./dom.js";
+import { formatInterval, formatMoney, sumMicros } from "./format.js";
 import { parseDurationS } from "./inputs.js";
 import { PurchaseError } from "./purchases.js";
 import { createRevisionOrder, Quotation, renderMembers } from "./quotes.js";
 
 /** An origin accepts a start, and so extra time, up to 15 minutes in the past. */
 const MAX_END_AGE_MS = 15 * 60_000;
+/** Feeds that were booked for "now" one after another end within this time of each other. */
+const MAX_END_SPREAD_MS = 60_000;
 const UNFINISHED_STATUSES = ["scheduled", "active", "impaired", "unprotected"];
 
 /** @param {FeedKey} feed */
 function getKey({ origin, feed_id }) {
   return { origin, feed_id };
+}
+
+/**
+ * Returns those of `feeds` that have not ended, or if there is none, those that have just ended last.
+ * @param {FeedSummary[]} feeds
+ */
+function selectExtensibleFeeds(feeds) {
+  const unfinished = feeds.filter(({ status }) => UNFINISHED_STATUSES.includes(status));
+  const ended = feeds.filter(({ status }) => status === "ended");
+  const lastEndMs = Math.max(...ended.map(({ end }) => Date.parse(end)));
+  const minEndMs = Math.max(lastEndMs - MAX_END_SPREAD_MS, Date.now() - MAX_END_AGE_MS);
+  return unfinished.length > 0 ? unfinished : ended.filter(({ end }) => Date.parse(end) >= minEndMs);
+}
+
+/**
+ * Returns a text for each reservation that an extension would buy before the end of its feed, as after a termination.
+ * @param {QuotedMember[]} members
+ * @param {string} currency
+ */
+function describeRepurchases(members, currency) {
+  return members.flatMap(({ id, revision, quote }) =>
+    quote.reservations
+      .filter(({ start }) => Date.parse(start) < Date.parse(revision?.expected_end ?? ""))
+      .map(
+        (part) =>
+          `This includes ${formatMoney(part.total_micros, currency)} to buy the ${part.role} of ${id} again, ${formatInterval(part)}.`,
+      ),
+  );
 }
 
 /**
@@ -34,7 +64,10 @@ export function createActions(app, reopenPanel, notice, label) {
   const changeButton = createButton("Change", () => runAction(form, output, openChange), { id: "change" });
   const changeRow = createRow(
     changeButton,
-    createButton(`Release${suffix}`, () => runAction(form, output, releaseFeeds), { id: "release", class: "danger" }),
+    createButton(`Release${suffix}`, () => runAction(form, output, () => releaseFeeds()), {
+      id: "release",
+      class: "danger",
+    }),
   );
   const form = createHtml("form", { class: "feed-actions stack", hidden: "" }, changeRow, extensionRow, price, output);
   /** @type {FeedKey[]} */
@@ -50,6 +83,8 @@ export function createActions(app, reopenPanel, notice, label) {
   /** The summaries, as JSON, for which `shownQuotation` was requested. */
   let quotedState = "";
   let missingWarning = "";
+  /** @type {string[]} The ended feeds that an extension leaves out. */
+  let endedIds = [];
 
   async function quoteExtension() {
     const revision = { extend_s: parseDurationS(minutes.value) };
@@ -60,20 +95,28 @@ export function createActions(app, reopenPanel, notice, label) {
     );
   }
 
+  /** @param {Quotation} quotation */
+  function renderPrice({ members, unavailable, netMicros }) {
+    if (unavailable.length > 0) {
+      return renderMembers(unavailable, currency);
+    }
+    const repurchases = describeRepurchases(members, currency);
+    const subject = `${repurchases.length > 0 ? " and missing time" : ""}${partial ? ` for ${members.map(({ id }) => id).join(", ")}` : ""}`;
+    return [
+      `Extra time${subject}: ${formatMoney(netMicros, currency)}`,
+      ...createWarnings([
+        ...repurchases,
+        endedIds.length > 0 && `Already ended, and not extended: ${endedIds.join(", ")}.`,
+      ]),
+    ];
+  }
+
   async function showPrice() {
     const requested = quoteExtension();
     shownQuotation = requested;
     extensionControls.disabled = true;
     price.replaceChildren();
-    const content = await requested.then(
-      ({ members, unavailable, netMicros }) =>
-        unavailable.length > 0
-          ? renderMembers(unavailable, currency)
-          : [
-              `Extra time${partial ? ` for ${members.map(({ id }) => id).join(", ")}` : ""}: ${formatMoney(netMicros, currency)}`,
-            ],
-      (failure) => [createError(failure)],
-    );
+    const content = await requested.then(renderPrice, (failure) => [createError(failure)]);
     if (shownQuotation === requested) {
       price.replaceChildren(...content);
       extensionControls.disabled = false;
@@ -86,13 +129,13 @@ export function createActions(app, reopenPanel, notice, label) {
       if (shown.unavailable.length > 0 || (await shown.refetchForSeveralOrigins()).unavailable.length > 0) {
         throw new Error("Nothing was bought. The current quote is shown above.");
       }
-      const costMicros = await app.purchases.buyMembers(
-        shown.limitMembers(),
+      const costText = await app.purchases.buyMembers(
+        shown.limitMembers(false),
         () => form.isConnected,
         partial?.purchase,
       );
       if (form.isConnected) {
-        reopenPanel(`Extended for ${formatMoney(costMicros, currency)}.`);
+        reopenPanel(`Extended for ${costText}.`);
       }
     } catch (failure) {
       if (failure instanceof PurchaseError) {
@@ -114,16 +157,29 @@ export function createActions(app, reopenPanel, notice, label) {
     }
   }
 
-  async function releaseFeeds() {
-    const feeds = releasableFeeds;
-    const refundMicros = sumMicros((await callApi("refund", { feeds })).map((refund) => refund.credit_micros));
+  /**
+   * @param {string} [cause] why the question is repeated
+   * @returns {Promise<void>}
+   */
+  async function releaseFeeds(cause = "") {
+    const feeds = await callApi("refund", { feeds: releasableFeeds });
+    const [refund, minRefund] = [
+      feeds.map((feed) => feed.credit_micros),
+      feeds.map((feed) => feed.min_credit_micros),
+    ].map((amounts) => formatMoney(sumMicros(amounts), currency));
     const subject = feeds.length === 1 ? feeds[0].feed_id : `${feeds.length} feeds`;
-    if (
-      confirm(
-        `Release ${subject}, with any backup and extra time? This cannot be undone. Refund now: ${formatMoney(refundMicros, currency)}\n${missingWarning}`.trim(),
-      )
-    ) {
-      const releases = await callApi("release", { feeds });
+    const decrease = refund === minRefund ? "" : `, falling to no less than ${minRefund} within a minute`;
+    const question = `Release ${subject}, with any backup and extra time? This cannot be undone. Refund now: ${refund}${decrease}`;
+    if (!confirm([cause, question, missingWarning].filter(Boolean).join("\n"))) {
+      return;
+    }
+    const releases = await callApi("release", { feeds }).catch((failure) => {
+      if (failure instanceof ApiError && failure.status === 409) {
+        return releaseFeeds(failure.message).then(() => undefined);
+      }
+      throw failure;
+    });
+    if (releases) {
       const errors = releases.flatMap(({ error }) => error ?? []);
       app.refreshList();
       showResult(
@@ -158,12 +214,10 @@ export function createActions(app, reopenPanel, notice, label) {
     update(feeds, warning = "") {
       missingWarning = warning;
       const unfinished = feeds.filter(({ status }) => UNFINISHED_STATUSES.includes(status));
-      const justEnded = feeds.filter(
-        ({ status, end }) => status === "ended" && Date.now() - Date.parse(end) < MAX_END_AGE_MS,
-      );
       unfinishedFeeds = unfinished.map(getKey);
       releasableFeeds = feeds.filter(({ releasable }) => releasable).map(getKey);
-      extensibleFeeds = [...unfinished, ...justEnded];
+      extensibleFeeds = selectExtensibleFeeds(feeds);
+      endedIds = feeds.filter((feed) => !extensibleFeeds.includes(feed)).map(({ feed_id }) => feed_id);
       form.ariaLabel = label ?? feeds.at(0)?.feed_id ?? form.ariaLabel;
       form.hidden = app.context.read_only || extensibleFeeds.length + releasableFeeds.length === 0;
       changeRow.hidden = releasableFeeds.length === 0;

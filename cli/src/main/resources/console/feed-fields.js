@@ -1,5 +1,5 @@
 import { createButton, createHtml, getElement, getInput } from "./dom.js";
-import { formatInputTime, listUserLabels } from "./format.js";
+import { formatInputTime, formatMoney, listUserLabels, sumMicros } from "./format.js";
 import {
   formatLabelInput,
   parseDurationS,
@@ -14,6 +14,26 @@ import { createRevisionOrder } from "./quotes.js";
 /** @param {HTMLInputElement} input */
 function isEdited(input) {
   return input.type === "checkbox" ? input.checked !== input.defaultChecked : input.value !== input.defaultValue;
+}
+
+/** @param {Feed} feed */
+function getDurationMs({ start, end }) {
+  return Date.parse(end) - Date.parse(start);
+}
+
+/**
+ * Returns a stem for IDs, which are ASCII. A name with other letters also gets a hash, so that its stem is its own.
+ * @param {string} name
+ */
+function createIdStem(name) {
+  const plainName = name.normalize("NFD").replace(/\p{M}/gu, "");
+  const stem =
+    plainName
+      .match(/[A-Za-z0-9]+/g)
+      ?.join("-")
+      .slice(0, 80) ?? "feed";
+  const hash = [...name.trim()].reduce((sum, letter) => (31 * sum + (letter.codePointAt(0) ?? 0)) % 36 ** 5, 0);
+  return /(?![A-Za-z])\p{L}/u.test(plainName) ? `${stem}-${hash.toString(36)}` : stem;
 }
 
 /**
@@ -72,7 +92,7 @@ export class FeedFields {
     const textsByInputId = {
       "match-name": [""],
       start: [first ? formatInputTime(first.start) : ""],
-      minutes: [String(first ? Math.ceil((Date.parse(first.end) - Date.parse(first.start)) / 60_000) : 180)],
+      minutes: first ? feeds.map((feed) => String(Math.ceil(getDurationMs(feed) / 60_000))) : ["180"],
       labels: [this.#sharedLabels.map(formatLabelInput).join(", ")],
       "max-price": feeds.map((feed) =>
         feed.max_price_micros
@@ -88,6 +108,7 @@ export class FeedFields {
       input.value = input.defaultValue = mixed ? "" : (texts[0] ?? "");
       input.placeholder = mixed ? "each feed keeps its own" : "";
     }
+    getInput("minutes").required = getInput("minutes").value !== "";
     getElement("feed-rows", HTMLElement).replaceChildren(...this.#rows.map((row) => row.element));
   }
 
@@ -109,13 +130,65 @@ export class FeedFields {
 
   /** @param {string} matchName gives IDs such as "Cup-final-1" to the rows without one */
   setDefaultIds(matchName) {
-    const words = matchName
-      .normalize("NFD")
-      .replace(/\p{M}/gu, "")
-      .match(/[A-Za-z0-9]+/g);
-    for (const [index, row] of this.#rows.entries()) {
-      row.id.placeholder = `${words?.join("-").slice(0, 80) ?? "feed"}-${index + 1}`;
+    const stem = createIdStem(matchName);
+    const usedIds = new Set(this.#rows.map((row) => row.id.value.trim().replace(/:r\d+$/, "")));
+    let number = 0;
+    for (const row of this.#rows) {
+      number++;
+      while (row.id.value.trim() === "" && usedIds.has(`${stem}-${number}`)) {
+        number++;
+      }
+      row.id.placeholder = `${stem}-${number}`;
     }
+  }
+
+  /**
+   * Throws if the new source of a booked feed is at another carrier.
+   * @param {Directory} directory
+   */
+  checkOrigins({ sites }) {
+    for (const { feed, source } of this.#rows) {
+      const site = sites.find(({ id }) => id === source.value.trim());
+      if (feed && site && site.domain !== feed.origin) {
+        throw new Error(
+          `${site.id} is at carrier ${site.domain}, and the source of ${feed.feed_id} must stay at ${feed.origin}. Book a new feed from ${site.id}, and then release this one.`,
+        );
+      }
+    }
+  }
+
+  /**
+   * Returns the label that has replaced `label` in the form: the one with its name, or else the only new one.
+   * @param {string} label
+   */
+  findRenamedLabel(label) {
+    const labels = listUserLabels(this.#readLabels());
+    const added = labels.filter((other) => !this.#sharedLabels.includes(other));
+    if (!this.#sharedLabels.includes(label) || labels.includes(label)) {
+      return label;
+    }
+    return added.find((other) => other.split(":")[0] === label.split(":")[0]) ?? added.at(0);
+  }
+
+  /**
+   * Returns what a reroute may charge, for each of `members` that changes that.
+   * @param {Member[]} members
+   * @param {string} currency
+   */
+  describeRerouteLimits(members, currency) {
+    return members.flatMap(({ origin, id, revision }) => {
+      const feed = this.#bookedFeeds.find((booked) => booked.origin === origin && booked.feed_id === id);
+      const percent = revision?.reroute_percent;
+      const hasAllowance = percent !== null && feed?.reroute_percent !== undefined;
+      if (!feed || !(percent || (revision?.max_price_micros && !hasAllowance))) {
+        return [];
+      }
+      const bookedMicros = sumMicros(feed.reservations.map((part) => part.total_micros));
+      const limit = percent
+        ? `${percent}% more than booked, which is ${formatMoney(String((BigInt(bookedMicros) * BigInt(percent)) / 100n), currency)} more at today's ${formatMoney(bookedMicros, currency)}`
+        : `${formatMoney(revision?.max_price_micros ?? undefined, currency)} for each path`;
+      return [`This amount excludes reroutes. In an outage, ${id} is rerouted without a question for up to ${limit}.`];
+    });
   }
 
   listSources() {
@@ -170,7 +243,7 @@ export class FeedFields {
   /** @param {FeedRow} row */
   #readNewFeed(row) {
     const startMs = this.#readStartMs();
-    const durationS = parseDurationS(getInput("minutes").value);
+    const durationS = this.#readNewDurationS();
     // A feed that joins a running match starts now, and ends with the match.
     const interval =
       startMs !== undefined && this.#bookedFeeds.length > 0 && startMs < Date.now()
@@ -179,6 +252,8 @@ export class FeedFields {
     const matchName = getInput("match-name").value.trim();
     return {
       feed_id: row.id.value.trim() || row.id.placeholder,
+      generated_id: ["", row.id.placeholder].includes(row.id.value.trim()),
+      joins_match: this.#bookedFeeds.length > 0,
       source: row.source.value.trim(),
       destination: row.destination.value.trim(),
       mbps: parseMbps(row.gbps.value),
@@ -188,6 +263,14 @@ export class FeedFields {
       max_price_micros: parseMicros(getInput("max-price").value),
       reroute_percent: parsePercent(getInput("reroute-percent").value),
     };
+  }
+
+  /** Unless the minutes are edited, a feed that joins others ends with the last of them. */
+  #readNewDurationS() {
+    const feeds = this.#bookedFeeds;
+    return feeds.length === 0 || isEdited(getInput("minutes"))
+      ? parseDurationS(getInput("minutes").value)
+      : (Math.max(...feeds.map(({ end }) => Date.parse(end))) - Date.parse(feeds[0].start)) / 1000;
   }
 
   #readLabels() {
@@ -201,9 +284,9 @@ export class FeedFields {
    */
   #readRevision(row, feed) {
     const [minutes, labels, maxPrice, percent] = ["minutes", "labels", "max-price", "reroute-percent"].map(getInput);
-    const [firstStartMs, firstEndMs] = [this.#bookedFeeds[0].start, this.#bookedFeeds[0].end].map(Date.parse);
+    const firstStartMs = Date.parse(this.#bookedFeeds[0].start);
     const shiftMs = (this.#readStartMs() ?? firstStartMs) - firstStartMs;
-    const extraMs = isEdited(minutes) ? 1000 * parseDurationS(minutes.value) - (firstEndMs - firstStartMs) : 0;
+    const extraMs = isEdited(minutes) ? 1000 * parseDurationS(minutes.value) - getDurationMs(feed) : 0;
     const ownLabels = Object.entries(feed.labels).filter((label) => !this.#sharedLabels.includes(label.join(":")));
     return {
       ...(shiftMs !== 0 && { start: new Date(Date.parse(feed.start) + shiftMs) }),

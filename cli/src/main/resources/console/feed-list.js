@@ -78,14 +78,15 @@ export class FeedList {
         this.#next.disabled = (page.page_index + 1) * page.page_size >= page.match_count;
         const { STALE: silent = [], UNAUTHORIZED: unauthorized = [] } = page.origins_by_freshness;
         const staleOrigins = [...silent, ...unauthorized];
-        summary.textContent = summary.title = describePage(page);
-        updateChildren(
-          getElement("list", HTMLElement),
+        const updated = this.#updateRows(
           page.feeds.map((feed) => this.#createRow(feed, staleOrigins.includes(feed.origin))),
         );
+        summary.textContent = summary.title = updated ? describePage(page) : "Paused while the focus is in the list";
         updateChildren(
           getElement("announcements", HTMLElement),
-          page.announcements.map((announcement) => this.#createAnnouncement(announcement)),
+          page.announcements.map((announcement) =>
+            this.#createAnnouncement(announcement, staleOrigins.includes(announcement.first.origin)),
+          ),
         );
       }
     } catch (failure) {
@@ -96,10 +97,34 @@ export class FeedList {
   }
 
   /**
+   * Keeps the row with the keyboard's focus where it is on the screen. Returns false, and changes nothing, if `rows` lack it.
+   * @param {HTMLTableRowElement[]} rows
+   */
+  #updateRows(rows) {
+    const list = getElement("list", HTMLElement);
+    const focusedRow = list.querySelector(":focus-visible")?.closest("tr");
+    const successor = rows.find((row) => row.dataset.key === focusedRow?.dataset.key);
+    if (focusedRow && !successor) {
+      return false;
+    }
+    const oldTop = focusedRow?.getBoundingClientRect().top ?? 0;
+    const buttonIndex = [...(focusedRow?.querySelectorAll("button") ?? [])].findIndex((button) =>
+      button.matches(":focus"),
+    );
+    updateChildren(list, rows);
+    if (successor?.isConnected) {
+      successor.querySelectorAll("button")[buttonIndex]?.focus({ preventScroll: true });
+      getElement("list-scroller", HTMLElement).scrollTop += successor.getBoundingClientRect().top - oldTop;
+    }
+    return true;
+  }
+
+  /**
    * Returns a button that lists the announced feeds and opens the first.
    * @param {Announcement} announcement
+   * @param {boolean} stale
    */
-  #createAnnouncement({ status, feed_count: feedCount, first }) {
+  #createAnnouncement({ status, feed_count: feedCount, first }, stale) {
     const showFeeds = () => {
       this.#search.value = this.#day.value = "";
       this.#status.value = status;
@@ -107,7 +132,10 @@ export class FeedList {
       this.#app.showFeed(first.origin, first.feed_id);
     };
     const others = feedCount > 1 ? `and ${formatNumber(feedCount - 1)} more are` : "is";
-    return createButton(`${first.feed_id} ${others} ${status}`, showFeeds, { class: "badge", "data-status": status });
+    return createButton(`${first.feed_id} ${others} ${status}`, showFeeds, {
+      class: stale ? "badge stale-row" : "badge",
+      "data-status": status,
+    });
   }
 
   /** @param {number} pageIndex */
@@ -126,7 +154,10 @@ export class FeedList {
     const label = selectLabel(feed.labels, this.#search.value);
     return createHtml(
       "tr",
-      stale ? { class: "stale-row", title: `The feeds of ${origin} may be out of date` } : {},
+      {
+        "data-key": `${origin}/${feed_id}`,
+        ...(stale && { class: "stale-row", title: `The feeds of ${origin} may be out of date` }),
+      },
       createHtml(
         "td",
         {},
@@ -134,8 +165,8 @@ export class FeedList {
       ),
       createHtml("td", {}, createBadge(feed.status)),
       createHtml("td", { class: "label" }, label ? createButton(label, () => this.#app.showLabel(label)) : ""),
-      createHtml("td", {}, `${feed.source} → ${feed.destination}`),
-      createHtml("td", { class: "number" }, formatNumber(feed.mbps / 1000)),
+      createHtml("td", { class: "sites" }, `${feed.source} → ${feed.destination}`),
+      createHtml("td", { class: "number gbps" }, formatNumber(feed.mbps / 1000)),
       createHtml("td", { class: "time" }, formatInterval(feed)),
       createHtml("td", { class: "number" }, formatMoney(feed.net_micros, this.#app.context.directory.currency)),
     );

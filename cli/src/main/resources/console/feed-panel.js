@@ -1,3 +1,4 @@
+import { describeHealth, findImpairment } from "./advice.js";
 import { callApi } from "./api.js";
 import {
   createBadge,
@@ -12,6 +13,9 @@ import {
 } from "./dom.js";
 import { createActions } from "./feed-actions.js";
 import { formatDisruption, formatGbps, formatInterval, formatMoney, formatRefusal, listUserLabels } from "./format.js";
+
+/** The history and the price of a reroute take several calls each, so they are read less often than the feed. */
+const SLOW_POLL_INTERVAL_MS = 5000;
 
 /**
  * @param {App} app
@@ -71,17 +75,13 @@ function renderReservation(app, reservation) {
 /**
  * @param {App} app
  * @param {FeedDetails} details
+ * @param {RerouteOffer | undefined} offer
  */
-function renderFeed(app, { summary, feed }) {
+function renderFeed(app, { summary, feed }, offer) {
   const { currency } = app.context.directory;
   const labelButtons = listUserLabels(summary.labels).map((label) => createButton(label, () => app.showLabel(label)));
-  // The origin reroutes only around an outage.
-  const advice = feed?.reservations.some(({ state }) => state === "impaired")
-    ? "If another path costs more, raise the reroute allowance with Change."
-    : "To buy what is missing, choose Change, and then Book without an edit.";
   const warnings = [
-    summary.status === "impaired" && `This feed has no working path. ${advice}`,
-    summary.status === "unprotected" && `This feed has no working backup on a diverse path. ${advice}`,
+    describeHealth({ summary, feed }, offer, currency),
     feed?.left_behind.length &&
       `Booked and charged, but not matching this feed: ${feed.left_behind.join(", ")}. Change replaces them.`,
   ];
@@ -112,6 +112,32 @@ function renderFeed(app, { summary, feed }) {
 export function createFeedPanel(app, origin, feedId, notice) {
   const content = createHtml("div", { class: "stack" }, createHtml("p", { class: "muted" }, `Waiting for ${origin}…`));
   const actions = createActions(app, (text) => app.showFeed(origin, feedId, text), notice);
+  /** @type {Reservation[]} All reservations of a feed that has none left. */
+  let history = [];
+  /** @type {RerouteOffer | undefined} */
+  let offer;
+  let slowPollDueMs = 0;
+
+  /** @param {FeedDetails} details */
+  async function pollSlowly({ feed }) {
+    const impairment = findImpairment(feed);
+    const needsOffer = impairment && !impairment.accessOutage;
+    const needsHistory = feed?.reservations.length === 0;
+    if (!needsOffer) {
+      offer = undefined;
+    }
+    if (Date.now() < slowPollDueMs || !(needsOffer || needsHistory)) {
+      return;
+    }
+    slowPollDueMs = Number.POSITIVE_INFINITY;
+    if (needsOffer) {
+      const { request_id } = impairment.reservation;
+      offer = await callApi("reroute", { origin, request_id }).catch(() => undefined);
+    } else {
+      history = await callApi("history", { origin, feed_id: feedId }).catch(() => history);
+    }
+    slowPollDueMs = Date.now() + SLOW_POLL_INTERVAL_MS;
+  }
 
   /** @param {FeedDetails | Error} details */
   function renderDetails(details) {
@@ -122,10 +148,11 @@ export function createFeedPanel(app, origin, feedId, notice) {
       return;
     }
     const booked = details.feed?.reservations ?? [];
-    const reservations = booked.concat(details.reservation ?? []);
+    const reservations = booked.length === 0 && history.length > 0 ? history : booked.concat(details.reservation ?? []);
+    pollSlowly(details);
     const drawn = details.feed ? booked : reservations;
     updateChildren(content, [
-      ...renderFeed(app, details),
+      ...renderFeed(app, details, offer),
       ...reservations.map((reservation) => renderReservation(app, reservation)),
     ]);
     actions.update([details.summary]);

@@ -9,6 +9,13 @@ const TIME_FORMAT = new Intl.DateTimeFormat("en-GB", {
   minute: "2-digit",
   timeZoneName: "short",
 });
+/** The form's field and unit for each of the API's. */
+const FORM_UNITS = new Map([
+  ["mbps", { name: "Gbps", divisor: 1000 }],
+  ["duration_s", { name: "Minutes", divisor: 60 }],
+  ["extend_s", { name: "Extra minutes", divisor: 60 }],
+  ["reroute_percent", { name: "The reroute allowance", divisor: 1 }],
+]);
 /** The upper bounds of the utilization classes load-0 to load-4. */
 const LOAD_CLASS_BOUNDS = [0.25, 0.5, 0.75, 0.9, Number.POSITIVE_INFINITY];
 
@@ -112,14 +119,34 @@ export function formatDisruption({ type, domain, link, reason, start, end }) {
 }
 
 /**
- * Replaces the micros and Mbps in a broker's text with the units that the page uses.
+ * Replaces the fields and units in a broker's text with those of the page.
  * @param {string} text
  */
 export function convertUnits(text) {
   return text
+    .replace(/^domain \S+ answered 400: /, "")
+    .replace(/^(?:revisions|reservations)\[([^\]]+)\]\./, "$1: ")
+    .replace(
+      /expected_\w+:? (?:the feed has changed|has \d+ paths).*/,
+      "the feed has changed since this page showed it. Open Change or Extend again to see its present values",
+    )
+    .replace(/\b(\w+):? must be from (\d+) to (\d+), but is (\d+)/, (original, field, ...numbers) => {
+      const unit = FORM_UNITS.get(field);
+      const [min, max, value] = numbers.slice(0, 3).map((number) => formatNumber(number / (unit?.divisor ?? 1)));
+      return unit ? `${unit.name} must be from ${min} to ${max}, but is ${value}` : original;
+    })
     .replace(
       /([a-z_]+)_micros=(-?\d+)/g,
       (_, name, micros) => `${name.replaceAll("_", " ")} ${formatMoney(micros, "").trim()}`,
+    )
+    .replace(
+      /the rule max_request_mbps does not admit mbps=(\d+) above (\d+)/,
+      "this carrier admits at most $2 Mbps for one feed, not $1 Mbps. Lower the Gbps, or book several feeds",
+    )
+    .replace(/\bmbps=(\d+)/g, "$1 Mbps")
+    .replace(
+      /\bduration_s=(\d+) above (\d+)/,
+      (_, ...seconds) => `${formatNumber(seconds[0] / 60)} minutes, only ${formatNumber(seconds[1] / 60)}`,
     )
     .replace(/\b(\d+) Mbps/g, (_, mbps) => formatGbps(Number(mbps)));
 }
@@ -192,13 +219,17 @@ export function isLinkDown(load) {
 
 /** @param {LinkLoad} load */
 export function formatUtilization(load) {
-  return isLinkDown(load) ? "down" : `${Math.floor(100 * load.utilization + 1e-9)}%`;
+  if (isLinkDown(load)) {
+    return "down";
+  }
+  return load.utilization === undefined ? "unknown" : `${Math.floor(100 * load.utilization + 1e-9)}%`;
 }
 
 /** @param {LinkLoad | undefined} load */
 export function getLoadClass(load) {
-  if (!load) {
-    return "load-unknown";
+  if (load && isLinkDown(load)) {
+    return "load-down";
   }
-  return `load-${isLinkDown(load) ? "down" : LOAD_CLASS_BOUNDS.findIndex((bound) => load.utilization < bound)}`;
+  const utilization = load?.utilization;
+  return `load-${utilization === undefined ? "unknown" : LOAD_CLASS_BOUNDS.findIndex((bound) => utilization < bound)}`;
 }

@@ -52,7 +52,9 @@ export function createLabelPanel(app, label, notice) {
     const excluded = formatDomains(app.context.excluded_origins);
     const incompleteness = [freshness, excluded && `--domain excludes ${excluded}`].filter(Boolean).join(" · ");
     const terminatedIds = summary.terminated_feed_ids.join(", ");
+    const unreachableIds = feeds.filter(({ origin }) => origins.STALE?.includes(origin)).map(({ feed_id }) => feed_id);
     const missingWarning = [
+      unreachableIds.length > 0 && `The actions leave out ${unreachableIds.join(", ")}, whose origin does not answer.`,
       incompleteness && `Feeds may be missing or out of date (${incompleteness}).`,
       terminatedIds && `A carrier has terminated ${terminatedIds}, which only a new feed can replace.`,
     ]
@@ -77,7 +79,10 @@ export function createLabelPanel(app, label, notice) {
       rows,
       feeds.slice(0, MAX_ROW_COUNT).map((feed) => createFeedRow(app, feed)),
     );
-    actions.update(bookedCount > feeds.length ? [] : feeds, missingWarning);
+    actions.update(
+      bookedCount > feeds.length ? [] : feeds.filter(({ origin }) => !origins.STALE?.includes(origin)),
+      missingWarning,
+    );
     const linkIds = new Set(feeds.flatMap((feed) => feed.links));
     const domains = app.context.directory.links.flatMap(({ id, a, b }) => (linkIds.has(id) ? [a, b] : []));
     app.highlight({ domains: [...domains, ...feeds.map((feed) => feed.origin)], links: [...linkIds] });

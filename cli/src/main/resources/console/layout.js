@@ -97,7 +97,7 @@ function separatePoints(points, minDistance) {
 export function computeLayout(directory, width, height) {
   const ids = directory.domains.map((domain) => domain.id);
   const spacing = Math.sqrt((width * height) / ids.length);
-  const radius = Math.min(30, spacing / 5.2);
+  const radius = Math.min(30, Math.max(spacing / 5.2, Math.min(14, spacing / 3.4)));
   const points = minimizeStress(computeDistances(ids, directory.links));
   for (let iteration = 0; iteration <= SEPARATION_ITERATION_COUNT; iteration++) {
     if (iteration > 0) {

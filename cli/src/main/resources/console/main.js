@@ -6,7 +6,7 @@ import { createFeedPanel } from "./feed-panel.js";
 import { formatDomains } from "./format.js";
 import { createLabelPanel } from "./label-panel.js";
 import { FederationMap } from "./map.js";
-import { createDomainPanel, createLinkPanel, createSummaryPanel } from "./network-panels.js";
+import { createDomainPanel, createLinkPanel, createReducedLinksPanel, createSummaryPanel } from "./network-panels.js";
 import { Purchases } from "./purchases.js";
 import { StalenessMonitor } from "./staleness.js";
 import { enableStatement } from "./statement.js";
@@ -20,12 +20,12 @@ function showAlert(failure) {
 }
 
 /** @param {Context} context */
-function showContext({ customer, operator_domains, read_only, directory }) {
+function showContext({ customer, operator_domains, read_only, directory, directory_known }) {
   const operated = formatDomains(operator_domains);
   const roles = [customer && `customer ${customer}`, operated && `operator of ${operated}`, read_only && "read-only"];
   getElement("viewer", HTMLElement).textContent = roles.filter(Boolean).join(" · ");
   getElement("map-summary", HTMLElement).textContent =
-    `${directory.domains.length} carriers · ${directory.links.length} links · ${directory.sites.length} sites`;
+    `${directory.domains.length} carriers · ${directory_known ? `${directory.links.length} links · ${directory.sites.length} sites` : "links and sites are unknown until a carrier answers"}`;
   getElement("load-legend", HTMLElement).hidden = operator_domains.length === 0;
   getElement("dashboard", HTMLElement).hidden = false;
 }
@@ -51,9 +51,12 @@ async function runConsole() {
     // On a narrow screen the details are below the map.
     const reveal = panel !== undefined;
     panel = newPanel;
-    getElement("details", HTMLElement).replaceChildren(...panel.elements);
-    if (reveal) {
-      panel.elements[0].scrollIntoView({ block: "nearest" });
+    const details = getElement("details", HTMLElement);
+    details.replaceChildren(...panel.elements);
+    details.scrollTop = 0;
+    const { top } = details.getBoundingClientRect();
+    if (reveal && (top < 0 || top > innerHeight / 2)) {
+      details.scrollIntoView({ block: "start" });
     }
     updatePanel();
   }
@@ -65,6 +68,7 @@ async function runConsole() {
       return purchases;
     },
     showSummary: () => showPanel(createSummaryPanel(app)),
+    showReducedLinks: () => showPanel(createReducedLinksPanel(app)),
     showDomain: (domainId) => showPanel(createDomainPanel(app, domainId)),
     showLink: (linkId) => showPanel(createLinkPanel(app, linkId)),
     showFeed: (origin, feedId, notice) => showPanel(createFeedPanel(app, origin, feedId, notice)),
@@ -79,10 +83,13 @@ async function runConsole() {
   const staleness = new StalenessMonitor();
   const map = new FederationMap(app);
   const list = context.customer ? new FeedList(app) : undefined;
-  const updateTiles = createTiles(context);
+  const updateTiles = createTiles(app);
   const bookingForm = context.read_only ? undefined : new BookingForm(app);
   const openStatement = context.customer ? enableStatement(app) : undefined;
   app.showSummary();
+  if (!context.directory_known) {
+    app.showDomain(context.operator_domains[0]);
+  }
 
   // The server polls the brokers only when asked, so a hidden page puts no load on them.
   while (true) {
@@ -91,6 +98,9 @@ async function runConsole() {
         const requestTimeMs = Date.now();
         purchases.refresh();
         overview = await callApi("overview");
+        if (!context.directory_known && overview.links.length > 0) {
+          location.reload();
+        }
         updateTiles(overview);
         map.update(overview);
         updatePanel();

@@ -1,14 +1,17 @@
-import { createSvg, getElement } from "./dom.js";
+import { createHtml, createSvg, getElement, getInput } from "./dom.js";
 import { formatEndpoints, formatUtilization, getLoadClass } from "./format.js";
 import { computeLayout } from "./layout.js";
+import { MapViewport } from "./map-viewport.js";
 
 /** @import { Point } from "./layout.js" */
 
 const DENSE_LINK_COUNT = 60;
+const MIN_FONT_SIZE_PX = 11;
 
 /** Draws carriers as circles with one ring segment for each broker node, and links coloured by their load. */
 export class FederationMap {
   #svg = getElement("map", SVGSVGElement);
+  #viewport = new MapViewport(this.#svg);
   #app;
   /** @type {Map<Link, SVGGElement>} */
   #links = new Map();
@@ -24,6 +27,42 @@ export class FederationMap {
     this.#app = app;
     this.#svg.addEventListener("click", (event) => event.target === this.#svg && app.showSummary());
     new ResizeObserver(() => this.#draw()).observe(this.#svg);
+    const { domains, links, sites } = app.context.directory;
+    getElement("map-names", HTMLDataListElement).append(
+      ...links.map((link) => createHtml("option", { value: link.id }, formatEndpoints(link))),
+      ...domains.map(({ id }) => createHtml("option", { value: id }, "carrier")),
+      ...sites.map(({ id, domain }) => createHtml("option", { value: id }, `site at ${domain}`)),
+    );
+    const search = getInput("map-search");
+    search.addEventListener("input", () => search.setCustomValidity(""));
+    search.addEventListener("change", () => {
+      const name = search.value.trim();
+      search.setCustomValidity(
+        name === "" || this.#showByName(name) ? "" : `No link, carrier or site has the ID ${name}.`,
+      );
+      search.reportValidity();
+    });
+  }
+
+  /**
+   * Opens the link, carrier or site `name` and zooms to it. Returns false if there is none.
+   * @param {string} name
+   */
+  #showByName(name) {
+    const { links, sites } = this.#app.context.directory;
+    const link = links.find(({ id }) => id === name);
+    const site = sites.find(({ id }) => id === name);
+    const element = link ? this.#links.get(link) : this.#domains.get(site?.domain ?? name);
+    if (!element) {
+      return false;
+    }
+    this.#viewport.showElement(element);
+    if (link || site) {
+      this.#app.showLink(name);
+    } else {
+      this.#app.showDomain(name);
+    }
+    return true;
   }
 
   /** @param {Overview} overview */
@@ -56,6 +95,7 @@ export class FederationMap {
     }
     this.#svg.classList.toggle("dense", directory.links.length > DENSE_LINK_COUNT);
     this.#svg.replaceChildren(...this.#links.values(), ...this.#domains.values());
+    this.#viewport.refresh();
     this.#applyState();
   }
 
@@ -111,7 +151,11 @@ export class FederationMap {
       createSvg("circle", { class: "halo", r: radius + 3 }),
       createSvg("circle", { class: "body", r: Math.max(0, radius - 3) }),
       ...segments,
-      createSvg("text", { "font-size": Math.min(15, (1.95 * radius) / Math.max(3, 0.85 * label.length)) }, label),
+      createSvg(
+        "text",
+        { "font-size": Math.max(MIN_FONT_SIZE_PX, Math.min(15, (1.95 * radius) / Math.max(3, 0.85 * label.length))) },
+        label,
+      ),
     );
     element.addEventListener("click", () => this.#app.showDomain(id));
     element.addEventListener("keydown", (event) => event.key === "Enter" && this.#app.showDomain(id));

@@ -6,6 +6,7 @@ import {
   createHtml,
   createPanelHeading,
   createRow,
+  createWarnings,
   updateChildren,
 } from "./dom.js";
 import {
@@ -42,7 +43,7 @@ function createLinkRow(app, linkId, load) {
     name.append(" ", createBadge(cause));
   }
   const bar = createHtml("div");
-  bar.style.width = isLinkDown(load) ? "100%" : formatUtilization(load);
+  bar.style.width = `${100 * (isLinkDown(load) ? 1 : (load.utilization ?? 0))}%`;
   return createHtml(
     "div",
     { class: `load-row ${getLoadClass(load)}` },
@@ -68,10 +69,17 @@ function createLoadFields(load) {
   };
 }
 
+/** @param {Overview} overview */
+function warnOfUnknownLoads({ unknown_load_domains: unknown, unauthorized_domains: unauthorized }) {
+  const rejection = unauthorized.length > 0 ? `: ${describeTokenRejection(unauthorized)}` : "";
+  return createWarnings([unknown.length > 0 && `The load is unknown for ${formatDomains(unknown)}${rejection}.`]);
+}
+
 /** @param {LinkLoad[]} loads */
 function sortByUtilization(loads) {
   return loads.toSorted(
-    (first, second) => Number(isLinkDown(second)) - Number(isLinkDown(first)) || second.utilization - first.utilization,
+    (first, second) =>
+      Number(isLinkDown(second)) - Number(isLinkDown(first)) || (second.utilization ?? 1) - (first.utilization ?? 1),
   );
 }
 
@@ -94,15 +102,31 @@ export function createSummaryPanel(app) {
     ],
     update(overview) {
       const loads = sortByUtilization(overview.links).slice(0, BUSIEST_LINK_COUNT);
-      const unknownDomains = formatDomains(overview.unknown_load_domains);
-      const rejection =
-        overview.unauthorized_domains.length > 0 ? `: ${describeTokenRejection(overview.unauthorized_domains)}` : "";
       updateChildren(rows, [
-        ...(unknownDomains
-          ? [createHtml("p", { class: "warning" }, `The load is unknown for ${unknownDomains}${rejection}.`)]
-          : []),
+        ...warnOfUnknownLoads(overview),
         ...loads.map((load) => createLinkRow(app, load.id, load)),
       ]);
+    },
+  };
+}
+
+/**
+ * Lists every link with an outage or a maintenance window that has not ended.
+ * @param {App} app
+ * @returns {Panel}
+ */
+export function createReducedLinksPanel(app) {
+  const rows = createHtml("div");
+  return {
+    elements: [createPanelHeading(app, "Links with outages or maintenance"), rows],
+    update(overview) {
+      const loads = sortByUtilization(overview.links.filter(({ windows }) => windows.length > 0));
+      updateChildren(rows, [
+        ...warnOfUnknownLoads(overview),
+        ...loads.map((load) => createLinkRow(app, load.id, load)),
+        ...(loads.length === 0 ? [createHtml("p", { class: "muted" }, "None is known.")] : []),
+      ]);
+      app.highlight({ domains: [], links: loads.map(({ id }) => id) });
     },
   };
 }

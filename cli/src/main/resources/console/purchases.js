@@ -1,6 +1,6 @@
 import { ApiError, callApi } from "./api.js";
 import { createBadge, createButton, createHtml, getElement, ReportedError, updateChildren } from "./dom.js";
-import { convertUnits, formatRefusal, sumMicros } from "./format.js";
+import { convertUnits, formatMoney, formatRefusal, sumMicros } from "./format.js";
 
 /** These statuses end the first call of a group. For a repetition they say nothing about the earlier calls. */
 const REJECTION_STATUSES = [400, 403, 409, 413, 422];
@@ -82,7 +82,7 @@ export class Purchases {
   }
 
   /**
-   * Sends one group for each origin of `members`, and returns the net cost. It stops at the first group that is not
+   * Sends one group for each origin of `members`, and returns a text with the net cost. It stops at the first group that is not
    * confirmed, and throws a PurchaseError that states what is booked.
    * @param {Member[]} members
    * @param {() => boolean} isAnswerVisible whether the caller can still show the answer
@@ -107,7 +107,13 @@ export class Purchases {
       members: originMembers,
       unsent: true,
     }));
-    return this.#sendPurchase([...(partialPurchase?.filter(isConfirmed) ?? []), ...groups], isAnswerVisible);
+    const earlier = partialPurchase?.filter(isConfirmed) ?? [];
+    await this.#sendPurchase([...earlier, ...groups], isAnswerVisible);
+    const formatCost = (/** @type {PurchaseGroup[]} */ paid) =>
+      formatMoney(sumMicros(paid.map(({ result }) => result?.cost_micros)), this.#app.context.directory.currency);
+    return earlier.length === 0
+      ? formatCost(groups)
+      : `${formatCost(groups)}. With ${formatIds(listMembers(earlier))}, confirmed earlier, the total is ${formatCost([...earlier, ...groups])}`;
   }
 
   /** Shows the open purchases and reads their outcomes. It buys nothing. */
@@ -153,7 +159,6 @@ export class Purchases {
       if (failed) {
         throw new PurchaseError(failed.result?.message ?? "", purchase);
       }
-      return sumMicros(purchase.map(({ result }) => result?.cost_micros));
     } finally {
       this.#sendingKeys.delete(key);
       this.#app.refreshList();
@@ -176,6 +181,7 @@ export class Purchases {
       origin,
       group_id,
       members,
+      first_call: firstCall,
       quote_first: firstCall && group !== purchase[0],
     }).catch((/** @type {Error} */ failure) => failure);
     const prefix = `Nothing was bought or changed at ${origin}`;

@@ -1,6 +1,6 @@
 import { callApi } from "./api.js";
 import { createBadge, createHtml, createRow } from "./dom.js";
-import { formatAlternatives, formatMoney, formatRefusal, sumMicros } from "./format.js";
+import { convertUnits, formatAlternatives, formatInterval, formatMoney, formatRefusal, sumMicros } from "./format.js";
 
 /** For this long, "now" means the start that was quoted. With hourly rates, each second has another price. */
 const QUOTED_START_VALIDITY_MS = 30_000;
@@ -34,6 +34,27 @@ export function listRoutes({ request, quote }) {
 }
 
 /**
+ * Returns the times that `member` would have, and for a revision each reservation that it would buy.
+ * @param {QuotedMember} member
+ * @param {string} currency
+ */
+function describeTimes({ request, quote }, currency) {
+  if (!quote.available) {
+    return [];
+  }
+  if (request) {
+    return [request.start ? formatInterval(quote) : `${formatInterval(quote)}, if it is booked now`];
+  }
+  const parts = quote.reservations.map(
+    (part) =>
+      `Buys the ${part.role} over ${part.hops.map((hop) => hop.domain).join(" → ")}, ${formatInterval(part)}, for ${formatMoney(part.total_micros, currency)}`,
+  );
+  const creditMicros = quote.replaced_credit_micros ?? "0";
+  const credit = `Credits ${formatMoney(creditMicros, currency)} for what it replaces or releases`;
+  return [`The feed's time is then ${formatInterval(quote)}`, ...parts, ...(creditMicros === "0" ? [] : [credit])];
+}
+
+/**
  * Returns a line for each member, with its routes and net price, or with its refusal and what would fit.
  * @param {QuotedMember[]} members
  * @param {string} currency
@@ -41,7 +62,7 @@ export function listRoutes({ request, quote }) {
 export function renderMembers(members, currency) {
   return members.flatMap((member) => {
     const { refusal, alternatives } = member.quote;
-    const routes = new Set(listRoutes(member).map(({ hops }) => hops.map((hop) => hop.domain).join(" → ")));
+    const route = member.request ? member.quote.hops.map((hop) => hop.domain).join(" → ") : "";
     return [
       createRow(
         createHtml(
@@ -49,10 +70,11 @@ export function renderMembers(members, currency) {
           {},
           createBadge(refusal ? "unavailable" : "available"),
           ` ${member.id} `,
-          createHtml("span", { class: "muted" }, refusal ? formatRefusal(refusal) : [...routes].join("; ")),
+          createHtml("span", { class: "muted" }, refusal ? formatRefusal(refusal) : route),
         ),
         createHtml("span", { class: "number" }, formatMoney(member.max_cost_micros, currency)),
       ),
+      ...describeTimes(member, currency).map((text) => createHtml("small", { class: "muted detail" }, text)),
       ...(alternatives ? [createHtml("p", { class: "warning" }, formatAlternatives(alternatives))] : []),
     ];
   });
@@ -78,7 +100,10 @@ export class Quotation {
 
   /** @param {FeedOrder[]} feeds new feeds, or booked ones with a `revision` */
   static async fetchQuotes(feeds) {
-    return new Quotation(feeds, await callApi("quote", { feeds }));
+    const members = await callApi("quote", { feeds }).catch((failure) => {
+      throw new Error(convertUnits(failure.message));
+    });
+    return new Quotation(feeds, members);
   }
 
   /** No transaction spans origins, so a purchase with several is quoted again before the first sells anything. */
@@ -88,15 +113,30 @@ export class Quotation {
 
   /**
    * Returns the members, each available one limited to its quoted cost.
+   * @param {boolean} fixesRoutes whether it must also get its quoted routes and refund terms
    * @returns {Member[]}
    */
-  limitMembers() {
+  limitMembers(fixesRoutes) {
     const recent = Date.now() - this.#timeMs < QUOTED_START_VALIDITY_MS;
-    return this.members.map(({ origin, id, request, revision, quote, max_cost_micros }) => ({
-      origin,
-      id,
-      request: request && { start: recent && quote.available ? quote.start : undefined, ...request, max_cost_micros },
-      revision: revision && { ...revision, max_cost_micros },
-    }));
+    return this.members.map(({ origin, id, request, revision, quote, max_cost_micros, terms_digest }) => {
+      const fixed = fixesRoutes && quote.available;
+      return {
+        origin,
+        id,
+        request: request && {
+          start: recent && quote.available ? quote.start : undefined,
+          ...request,
+          max_cost_micros,
+          expected_path: fixed ? quote.path : undefined,
+        },
+        revision: revision && {
+          ...revision,
+          max_cost_micros,
+          expected_paths:
+            fixed && quote.reservations.length > 0 ? quote.reservations.map(({ path }) => path) : undefined,
+        },
+        terms_digest: fixed ? terms_digest : undefined,
+      };
+    });
   }
 }

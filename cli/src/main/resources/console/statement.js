@@ -78,6 +78,7 @@ export function enableStatement(app) {
 
   /** @param {string} [label] */
   function openDialog(label) {
+    form.reset();
     getInput("statement-label").value = formatLabelInput(label ?? "");
     getInput("statement-grouping").value = label ? "carrier" : "match";
     dialog.showModal();

@@ -1,4 +1,4 @@
-import { createHtml, createSvg, getElement } from "./dom.js";
+import { createButton, createHtml, createSvg, getElement, updateChildren } from "./dom.js";
 import { computeCapacityMbps, formatDomains, formatNumber } from "./format.js";
 
 const SAMPLE_COUNT = 60;
@@ -18,7 +18,7 @@ function createSparkline(values) {
 
 /**
  * @param {string} id
- * @param {string} label
+ * @param {string | Element} label
  * @param {string} value
  * @param {string} note
  * @param {number[]} [samples]
@@ -36,16 +36,17 @@ function createTile(id, label, value, note, samples) {
 
 /** @param {number | undefined} ms */
 function formatLatency(ms) {
-  return ms === undefined ? "–" : `${formatNumber(Math.round(ms))} ms`;
+  return ms === undefined ? "–" : `${formatNumber(ms < 10 ? Number(ms.toPrecision(2)) : Math.round(ms))} ms`;
 }
 
 /**
  * Returns the tiles whose figures are sums over the operated domains. A sum that lacks a domain says so.
+ * @param {App} app
  * @param {Overview} overview
- * @param {number} domainCount
  * @param {Overview[]} samples
  */
-function createOperatorTiles(overview, domainCount, samples) {
+function createOperatorTiles(app, overview, samples) {
+  const domainCount = app.context.operator_domains.length;
   const { links, unknown_load_domains: unknownLoads, unknown_rate_domains: unknownRates } = overview;
   const [setupRate, refusalRate] = [overview.setups_per_second, overview.refusals_per_second]
     .map(Math.round)
@@ -53,7 +54,14 @@ function createOperatorTiles(overview, domainCount, samples) {
   const formatSum = (/** @type {number} */ sum, /** @type {string[]} */ unknownDomains) =>
     unknownDomains.length === domainCount ? "–" : `${formatNumber(sum)}${unknownDomains.length > 0 ? "+" : ""}`;
   const formatNote = (/** @type {string} */ note, /** @type {string[]} */ unknownDomains) =>
-    unknownDomains.length > 0 ? `unknown for ${formatDomains(unknownDomains)}` : note;
+    [
+      unknownDomains.length < domainCount && note,
+      unknownDomains.length > 0 && `unknown for ${formatDomains(unknownDomains)}`,
+    ]
+      .filter(Boolean)
+      .join("; ");
+  const fullCount = links.filter((load) => (load.utilization ?? 0) >= 0.9).length;
+  const mayLackFullLinks = unknownLoads.length === 0 && links.some((load) => load.utilization === undefined);
   const reducedLinks = links.filter((load) => load.windows.length > 0);
   const reducedCount = reducedLinks.filter(
     (load) => computeCapacityMbps(load.capacity_mbps, load.windows, Date.now()) < load.capacity_mbps,
@@ -76,12 +84,12 @@ function createOperatorTiles(overview, domainCount, samples) {
     createTile(
       "full-links",
       "Links at 90% or more",
-      formatSum(links.filter((load) => load.utilization >= 0.9).length, unknownLoads),
+      formatSum(fullCount, unknownLoads) + (mayLackFullLinks ? "+" : ""),
       formatNote(`of ${formatNumber(links.length)}, with access links`, unknownLoads),
     ),
     createTile(
       "reduced-links",
-      "Links with outages or maintenance",
+      createButton("Links with outages or maintenance", app.showReducedLinks),
       formatSum(reducedLinks.length, unknownLoads),
       formatNote(`${formatNumber(reducedCount)} with less capacity now`, unknownLoads),
     ),
@@ -90,10 +98,10 @@ function createOperatorTiles(overview, domainCount, samples) {
 
 /**
  * Returns the function that shows each new overview as a row of figures.
- * @param {Context} context
+ * @param {App} app
  * @returns {(overview: Overview) => void}
  */
-export function createTiles(context) {
+export function createTiles(app) {
   /** @type {Overview[]} */
   let samples = [];
   return (overview) => {
@@ -117,9 +125,9 @@ export function createTiles(context) {
         `${nodes.filter((node) => node.ready).length} of ${nodes.length} nodes ready${unknownCount > 0 ? `, ${unknownCount} unknown` : ""}${suspended && `; suspended: ${suspended}`}`,
       ),
     ];
-    if (context.operator_domains.length > 0) {
-      tiles.push(...createOperatorTiles(overview, context.operator_domains.length, samples));
+    if (app.context.operator_domains.length > 0) {
+      tiles.push(...createOperatorTiles(app, overview, samples));
     }
-    getElement("tiles", HTMLElement).replaceChildren(...tiles);
+    updateChildren(getElement("tiles", HTMLElement), tiles);
   };
 }

@@ -22,7 +22,10 @@ interface Context {
   excluded_origins: string[];
   operator_domains: string[];
   read_only: boolean;
+  /** Has only domains and nodes unless `directory_known`. */
   directory: Directory;
+  directory_known: boolean;
+  command: string;
 }
 interface NodeHealth {
   url: string;
@@ -40,7 +43,8 @@ interface LinkLoad {
   capacity_mbps: number;
   peak_committed_mbps: number;
   peak_total_mbps: number;
-  utilization: number;
+  /** Absent until the load during each window is known. */
+  utilization?: number;
   windows: LinkWindow[];
 }
 interface Overview {
@@ -104,6 +108,8 @@ interface Quote extends Route {
   alternatives?: Alternatives;
   replaced_credit_micros?: Micros;
   start: string;
+  end: string;
+  role?: string;
   reservations: Quote[];
 }
 interface Service {
@@ -177,12 +183,31 @@ interface FeedOrder {
   feed_id: string;
   revision?: object;
 }
+interface RevisionFields {
+  extend_s?: number;
+  reroute_percent?: number | null;
+  max_price_micros?: Micros | null;
+  max_cost_micros?: Micros;
+  expected_start?: string;
+  expected_end?: string;
+  expected_paths?: string[][];
+}
+interface RerouteOffer {
+  total_micros?: Micros;
+  min_percent?: number;
+}
+interface RefundOffer extends FeedKey {
+  credit_micros: Micros;
+  min_credit_micros: Micros;
+}
 /** A request for a new feed or backup, or a revision of a feed. The page passes their other fields back unread. */
 interface Member {
   origin: string;
   id: string;
-  request?: { start?: string; max_cost_micros?: Micros };
-  revision?: { extend_s?: number; max_cost_micros?: Micros };
+  request?: { start?: string; max_cost_micros?: Micros; expected_path?: string[] };
+  revision?: RevisionFields;
+  /** Identifies the refund terms that were shown. */
+  terms_digest?: string;
 }
 interface QuotedMember extends Member {
   quote: Quote;
@@ -225,7 +250,9 @@ interface ApiResults {
   quote: QuotedMember[];
   book: { refusal?: Refusal; refused_feed_id?: string; refused_request_id?: string; cost_micros: Micros };
   outcome: string;
-  refund: { credit_micros: Micros }[];
+  history: Reservation[];
+  reroute: RerouteOffer;
+  refund: RefundOffer[];
   /** A release that is not complete has an `error`. */
   release: { credit_micros: Micros; error?: string }[];
   statement: StatementTable;
@@ -249,6 +276,7 @@ interface App {
   context: Context;
   readonly purchases: import("./purchases.js").Purchases;
   showSummary(): void;
+  showReducedLinks(): void;
   showDomain(domainId: string): void;
   showLink(linkId: string): void;
   showFeed(origin: string, feedId: string, notice?: string): void;

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs broker calls concurrently. */
 final class BrokerCalls {
+    /** Leaves the limit to the clients' own timeouts. */
+    static final Duration NO_TIMEOUT = Duration.ofMillis(Long.MAX_VALUE);
+
     private static final ExecutorService EXECUTOR = Executors.newVirtualThreadPerTaskExecutor();
 
     private static final int MAX_CONCURRENT_CALLS = 16;

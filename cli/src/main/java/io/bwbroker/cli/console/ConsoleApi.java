@@ -1,10 +1,8 @@
 package io.bwbroker.cli.console;
 
 import io.bwbroker.client.BrokerClient;
-import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.Directory;
 import io.bwbroker.client.FederationClient;
-import io.bwbroker.client.Feed;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -13,6 +11,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that the page makes. {@code types.d.ts} describes their results. */
@@ -26,29 +25,25 @@ final class ConsoleApi {
             Set<String> excludedOrigins,
             Set<String> operatorDomains,
             boolean readOnly,
-            Directory directory) {}
-
-    /** {@code error} is null if the release is complete. */
-    private record ReleaseResult(
-            long creditMicros, @Nullable String error) {}
+            Directory directory,
+            boolean directoryKnown,
+            String command) {}
 
     private final Viewer viewer;
-    private final Context context;
+    private final String command;
     private final List<DomainMonitor> monitors;
     private final FeedIndex index;
     private final Purchases purchases;
+    private final FeedReleases releases;
+    private volatile @Nullable Directory directory;
 
-    ConsoleApi(Viewer viewer) {
+    /** {@code command} starts this console again, apart from its port. */
+    ConsoleApi(Viewer viewer, String command) {
         this.viewer = viewer;
         FederationClient federation = viewer.federation();
         Map<String, BrokerClient> origins = federation == null ? Map.of() : federation.getClientsByOrigin();
-        this.context = new Context(
-                viewer.customer(),
-                origins.keySet(),
-                viewer.excludedOrigins(),
-                viewer.operators().keySet(),
-                viewer.readOnly(),
-                viewer.fetchDirectory());
+        this.command = command;
+        this.directory = viewer.fetchDirectory().orElse(null);
         this.monitors = viewer.statusClients().entrySet().stream()
                 .map(entry ->
                         new DomainMonitor(entry.getValue(), viewer.operators().containsKey(entry.getKey())))
@@ -62,11 +57,12 @@ final class ConsoleApi {
         }
         this.index = new FeedIndex(monitorsByOrigin);
         this.purchases = new Purchases(viewer, index);
+        this.releases = new FeedReleases(viewer, index, this::listDownDomains);
     }
 
     Object handleCall(String operation, Parameters parameters) {
         return switch (operation) {
-            case "context" -> context;
+            case "context" -> createContext();
             case "overview" -> Overview.collectOverview(monitors);
             case "calendar" -> readWithTimeout(() -> fetchCalendar(parameters));
             case "search" -> searchFeeds(parameters);
@@ -75,11 +71,12 @@ final class ConsoleApi {
             case "quote" -> purchases.quoteFeeds(parameters);
             case "book" -> purchases.bookGroup(parameters);
             case "outcome" -> readWithTimeout(() -> purchases.fetchOutcome(parameters));
-            case "refund" ->
-                BrokerCalls.callEach(
-                        parseKeys(parameters),
-                        key -> viewer.requireOrigin(key.origin()).getFeedRefund(key.feedId()));
-            case "release" -> releaseFeeds(parseKeys(parameters));
+            case "history" ->
+                readWithTimeout(() ->
+                        index.getMonitor(parameters.getText("origin")).fetchHistory(parameters.getText("feed_id")));
+            case "reroute" -> quoteReroute(parameters);
+            case "refund" -> releases.quoteRefunds(parameters);
+            case "release" -> releases.releaseFeeds(parameters);
             case "statement" -> StatementTable.fetchStatement(viewer, index, parameters);
             default -> throw new HttpException(404, "there is no call " + operation);
         };
@@ -115,26 +112,36 @@ final class ConsoleApi {
                 .orElseThrow(() -> new HttpException(404, "there is no feed " + key.feedId()));
     }
 
-    /** One failure does not stop the others. */
-    private List<ReleaseResult> releaseFeeds(List<FeedKey> keys) {
-        keys.forEach(key -> viewer.requireWritableOrigin(key.origin()));
-        return BrokerCalls.callEach(keys, this::releaseFeed);
+    private PriceSearch.RerouteOffer quoteReroute(Parameters parameters) {
+        BrokerClient client = viewer.requireOrigin(parameters.getText("origin"));
+        String requestId = parameters.getText("request_id");
+        return PriceSearch.quoteReroute(
+                client,
+                client.get(requestId).orElseThrow(() -> new HttpException(404, "there is no request " + requestId)));
     }
 
-    private ReleaseResult releaseFeed(FeedKey key) {
-        BrokerClient client = viewer.requireOrigin(key.origin());
-        try {
-            long bookedMicros =
-                    client.getFeed(key.feedId()).map(Feed::netMicros).orElse(0L);
-            long creditMicros = bookedMicros - client.releaseFeed(key.feedId()).netMicros();
-            fetchDetails(key);
-            return new ReleaseResult(creditMicros, null);
-        } catch (BrokerException failure) {
-            return new ReleaseResult(0, key.feedId() + ": " + failure.getMessage());
+    private Set<String> listDownDomains() {
+        return monitors.stream()
+                .filter(DomainMonitor::isDown)
+                .map(DomainMonitor::getDomainId)
+                .collect(Collectors.toSet());
+    }
+
+    /** While no carrier has sent the directory, each page load asks again. */
+    private Context createContext() {
+        if (directory == null) {
+            directory = viewer.fetchDirectory().orElse(null);
         }
-    }
-
-    private static List<FeedKey> parseKeys(Parameters parameters) {
-        return parameters.getObjects("feeds").stream().map(FeedKey::parse).toList();
+        Directory known = directory;
+        FederationClient federation = viewer.federation();
+        return new Context(
+                viewer.customer(),
+                federation == null ? Set.of() : federation.getClientsByOrigin().keySet(),
+                viewer.excludedOrigins(),
+                viewer.operators().keySet(),
+                viewer.readOnly(),
+                known == null ? viewer.createDomainDirectory() : known,
+                known != null,
+                command);
     }
 }

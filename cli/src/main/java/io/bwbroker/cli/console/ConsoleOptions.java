@@ -1,7 +1,10 @@
 package io.bwbroker.cli.console;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** A picocli mixin with the options of the console. A new instance has the defaults. */
@@ -29,6 +32,16 @@ public final class ConsoleOptions {
 
     @Option(names = "--no-browser", description = "Only print the link.")
     boolean browserDisabled;
+
+    /** Returns the shell command with these options, apart from {@code --port}. */
+    String formatCommand(Path directory, @Nullable String customer) {
+        String path = directory.toAbsolutePath().normalize().toString();
+        return "bwbroker console --dir " + (path.matches("[\\w/.-]+") ? path : "'" + path.replace("'", "'\\''") + "'")
+                + (customer == null ? "" : " --customer " + customer)
+                + (view == View.ALL ? "" : " --view " + view.name().toLowerCase(Locale.ROOT))
+                + (domainIds.isEmpty() ? "" : " --domain " + String.join(",", domainIds))
+                + (readOnly ? " --read-only" : "");
+    }
 
     boolean includesDomain(String domainId) {
         return domainIds.isEmpty() || domainIds.contains(domainId);

@@ -62,7 +62,7 @@ public final class ConsoleServer implements AutoCloseable {
         this.signInListener = signInListener;
         this.viewer = Viewer.open(connection, options);
         try {
-            this.api = new ConsoleApi(viewer);
+            this.api = new ConsoleApi(viewer, options.formatCommand(connection.getDirectory(), viewer.customer()));
             this.server = bindPort(options.port);
         } catch (RuntimeException failure) {
             viewer.close();

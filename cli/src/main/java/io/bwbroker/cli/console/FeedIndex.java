@@ -9,10 +9,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -20,6 +22,7 @@ import java.util.stream.Stream;
 record FeedIndex(SortedMap<String, OriginMonitor> monitorsByOrigin) {
     private static final int PAGE_SIZE = 50;
     private static final int MAX_LABEL_FEED_COUNT = 1024;
+    private static final Pattern WORD = Pattern.compile("(?:[^\\s\"]++|\"[^\"]*+\"?)++");
     private static final Set<String> UNHEALTHY_STATUSES = Set.of("impaired", "unprotected");
     private static final Comparator<FeedSummary> BY_ID =
             Comparator.comparing(FeedSummary::feedId).thenComparing(FeedSummary::origin);
@@ -70,8 +73,7 @@ record FeedIndex(SortedMap<String, OriginMonitor> monitorsByOrigin) {
 
     static Page selectPage(
             List<FeedSummary> feeds, Search search, int pageIndex, Map<Freshness, List<String>> originsByFreshness) {
-        List<String> words =
-                List.of(search.text().strip().toLowerCase(Locale.ROOT).split("\\s+"));
+        List<String> words = parseWords(search.text());
         List<FeedSummary> matches = feeds.stream()
                 .filter(feed -> search.status().isEmpty() || feed.status().equals(search.status()))
                 .filter(feed ->
@@ -94,10 +96,8 @@ record FeedIndex(SortedMap<String, OriginMonitor> monitorsByOrigin) {
     LabelSummary summarizeLabel(String label) {
         Map<Freshness, List<String>> originsByFreshness = pollOrigins();
         List<FeedSummary> confirmed = listConfirmedFeeds(label);
-        List<FeedSummary> booked = confirmed.stream()
-                .filter(feed ->
-                        !feed.status().equals("released") && !feed.status().equals("terminated"))
-                .toList();
+        List<FeedSummary> booked =
+                confirmed.stream().filter(FeedIndex::isBooked).toList();
         return new LabelSummary(
                 booked.stream().collect(Comparators.least(MAX_LABEL_FEED_COUNT, BY_START)),
                 booked.size(),
@@ -118,16 +118,28 @@ record FeedIndex(SortedMap<String, OriginMonitor> monitorsByOrigin) {
         return streamFeeds().map(FeedSummary::origin).collect(Collectors.toSet());
     }
 
-    /** Returns the origins that do not answer and have no known feed with {@code label}. */
-    List<String> listUnrelatedStaleOrigins(String label) {
-        return listStaleOrigins(
-                listConfirmedFeeds(label).stream().map(FeedSummary::origin).collect(Collectors.toSet()));
+    /** Returns the origins that do not answer. */
+    List<String> listStaleOrigins() {
+        return pollOrigins().getOrDefault(Freshness.STALE, List.of());
     }
 
-    /** Returns the origins that do not answer, apart from {@code relatedOrigins}. */
-    List<String> listStaleOrigins(Set<String> relatedOrigins) {
-        return pollOrigins().getOrDefault(Freshness.STALE, List.of()).stream()
-                .filter(origin -> !relatedOrigins.contains(origin))
+    /** Returns a feed with {@code feedId}, at any origin, that is not released. */
+    Optional<FeedSummary> findBookedFeed(String feedId) {
+        return monitorsByOrigin.values().stream()
+                .flatMap(monitor -> monitor.findSummary(feedId).stream())
+                .filter(feed -> feed.netMicros() != null && isBooked(feed))
+                .findFirst();
+    }
+
+    private static boolean isBooked(FeedSummary feed) {
+        return !feed.status().equals("released") && !feed.status().equals("terminated");
+    }
+
+    /** Splits {@code text} at spaces outside double quotes. As in a label, two quotes within quotes stand for one. */
+    static List<String> parseWords(String text) {
+        return WORD.matcher(text.toLowerCase(Locale.ROOT))
+                .results()
+                .map(word -> word.group().replaceAll("\"(\"?)", "$1"))
                 .toList();
     }
 

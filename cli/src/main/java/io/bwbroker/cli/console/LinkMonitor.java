@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the load, the maintenance windows and the outages of one domain's links. Thread-safe. */
 final class LinkMonitor {
@@ -33,7 +34,8 @@ final class LinkMonitor {
     record Calendar(List<CalendarStep> steps, List<Window> windows) {}
 
     /**
-     * @param utilization the highest ratio of load to capacity from now on, over the times that have capacity
+     * @param utilization the highest ratio of load to capacity from now on, over the times that have capacity; null until
+     *     the load during each window is known
      * @param windows those that have not ended
      */
     record LinkState(
@@ -41,7 +43,7 @@ final class LinkMonitor {
             long capacityMbps,
             long peakCommittedMbps,
             long peakTotalMbps,
-            double utilization,
+            @Nullable Double utilization,
             List<Window> windows) {}
 
     private record Listings(List<LinkLoad> loads, List<Window> windows) {}
@@ -84,13 +86,20 @@ final class LinkMonitor {
     }
 
     private static LinkState createState(LinkLoad load, List<Window> windows, Map<Window, Long> peaksMbps) {
+        boolean known = true;
         double utilization = computeUtilization(load.peakTotalMbps(), load.capacityMbps());
         for (Window window : windows) {
+            known &= window.capacityMbps() == 0 || load.peakTotalMbps() == 0 || peaksMbps.containsKey(window);
             long peakMbps = peaksMbps.getOrDefault(window, 0L);
             utilization = Math.max(utilization, computeUtilization(peakMbps, window.capacityMbps()));
         }
         return new LinkState(
-                load.id(), load.capacityMbps(), load.peakCommittedMbps(), load.peakTotalMbps(), utilization, windows);
+                load.id(),
+                load.capacityMbps(),
+                load.peakCommittedMbps(),
+                load.peakTotalMbps(),
+                known ? utilization : null,
+                windows);
     }
 
     private static double computeUtilization(long loadMbps, long capacityMbps) {

@@ -12,9 +12,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,9 @@ final class OriginMonitor {
     /** The terminations since which their feed has lacked a working leg. A later release of the remainder does not hide them. */
     private final Map<String, Event> terminationsByFeedId = new ConcurrentHashMap<>();
 
+    /** The confirmed requests of each feed, apart from its first. */
+    private final Map<String, Queue<String>> laterRequestIdsByFeedId = new ConcurrentHashMap<>();
+
     /** The feeds whose last event is {@code unprotected}. Only {@code eventPoll} uses it. */
     private final Set<String> unprotectedFeedIds = new HashSet<>();
 
@@ -89,6 +94,23 @@ final class OriginMonitor {
 
     Stream<FeedSummary> streamSummaries() {
         return entriesByFeedId.values().stream().map(Entry::summary);
+    }
+
+    Optional<FeedSummary> findSummary(String feedId) {
+        return Optional.ofNullable(entriesByFeedId.get(feedId)).map(Entry::summary);
+    }
+
+    /** Returns the reservations of {@code feedId} that were confirmed, in that order. A feed's document omits the released ones. */
+    List<Reservation> fetchHistory(String feedId) {
+        List<String> requestIds = Stream.concat(
+                        Stream.of(feedId),
+                        Stream.ofNullable(laterRequestIdsByFeedId.get(feedId)).flatMap(Queue::stream))
+                .distinct()
+                .toList();
+        return BrokerCalls.callEach(requestIds, this::findRequest).stream()
+                .flatMap(Optional::stream)
+                .filter(Reservation::isConfirmed)
+                .toList();
     }
 
     /** Reads {@code feedId} from the origin, and updates its summary. */
@@ -176,6 +198,11 @@ final class OriginMonitor {
     }
 
     private void recordEvent(Event event) {
+        if (event.type().equals("confirmed") && !event.requestId().equals(event.feedId())) {
+            laterRequestIdsByFeedId
+                    .computeIfAbsent(event.feedId(), _ -> new ConcurrentLinkedQueue<>())
+                    .add(event.requestId());
+        }
         if (event.type().equals("released") || event.type().equals("terminated")) {
             releasesByFeedId.put(event.feedId(), event);
         }

@@ -2,6 +2,7 @@ package io.bwbroker.cli.console;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.hash.Hashing;
 import io.bwbroker.cli.booking.ReleaseHistory;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.BrokerException;
@@ -20,18 +21,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that quote and buy. Every purchase is a group of requests for new feeds and revisions of booked ones. */
 record Purchases(Viewer viewer, FeedIndex index) {
-    /** The credit of a running feed falls with each second, so its quote allows for this much time until the purchase. */
-    private static final Duration QUOTE_VALIDITY = Duration.ofMinutes(1);
-
     /**
      * Has {@code request} and its request ID in {@code id}, or {@code revision} and the ID of its feed.
      *
-     * @param runningMicros by how much the credit can fall within {@link #QUOTE_VALIDITY}
+     * @param runningMicros by how much the credit can fall within {@link RunningCosts#VALIDITY}
      */
     record Member(
             String origin,
@@ -44,6 +43,11 @@ record Purchases(Viewer viewer, FeedIndex index) {
         @Nullable
         Long getMaxCostMicros() {
             return quote.available() ? quote.getNetMicros() + runningMicros : null;
+        }
+
+        @JsonProperty
+        String getTermsDigest() {
+            return computeTermsDigest(quote);
         }
     }
 
@@ -70,6 +74,9 @@ record Purchases(Viewer viewer, FeedIndex index) {
                 requestsById.put(member.getText("id"), member.getValue("request", ReservationRequest.class));
             }
         }
+        if (parameters.getFlag("first_call")) {
+            BrokerCalls.callEach(parameters.getObjects("members"), member -> checkTerms(client, member));
+        }
         if (parameters.getFlag("quote_first")) {
             requestsById.forEach((requestId, request) -> requireAvailable(client, requestId, request));
         }
@@ -89,17 +96,47 @@ record Purchases(Viewer viewer, FeedIndex index) {
         if (request.diverseFrom() != null) {
             return;
         }
-        ObjectNode body = Json.MAPPER.valueToTree(request);
-        if (request.maxCostMicros() != null) {
-            body.set("max_price_micros", body.remove("max_cost_micros"));
-        }
-        var refusal = client.quote(Json.MAPPER.convertValue(body, ReservationRequest.class))
-                .refusal();
+        var refusal = quoteMember(client, request).refusal();
         if (refusal != null) {
             throw new HttpException(
                     409,
                     requestId + " is no longer available as quoted: " + refusal.reason() + ": " + refusal.detail());
         }
+    }
+
+    /** Quotes a group's member alone, on its expected path and within its cost limit. */
+    private static Quote quoteMember(BrokerClient client, ReservationRequest request) {
+        ObjectNode body = Json.MAPPER.valueToTree(request);
+        body.remove("diverse_from");
+        Map.of("max_cost_micros", "max_price_micros", "expected_path", "path").forEach((memberField, quoteField) -> {
+            if (body.has(memberField)) {
+                body.set(quoteField, body.remove(memberField));
+            }
+        });
+        return client.quote(Json.MAPPER.convertValue(body, ReservationRequest.class));
+    }
+
+    /** Throws if a carrier now offers {@code member} other refund terms than the page has shown. The group reports any refusal. */
+    private static boolean checkTerms(BrokerClient client, Parameters member) {
+        if (!member.hasField("terms_digest")) {
+            return true;
+        }
+        String id = member.getText("id");
+        Quote quote = member.hasField("revision")
+                ? client.quoteRevision(id, member.getValue("revision", FeedRevision.class))
+                : quoteMember(client, member.getValue("request", ReservationRequest.class));
+        if (quote.available() && !computeTermsDigest(quote).equals(member.getText("terms_digest"))) {
+            throw new HttpException(409, "the refund terms of " + id + " have changed. Choose Quote again");
+        }
+        return true;
+    }
+
+    private static String computeTermsDigest(Quote quote) {
+        String terms = Stream.concat(Stream.of(quote), quote.reservations().stream())
+                .flatMap(part -> part.hops().stream())
+                .map(hop -> hop.domain() + hop.refundTiers())
+                .collect(Collectors.joining());
+        return Hashing.farmHashFingerprint64().hashUnencodedChars(terms).toString();
     }
 
     Reservation.Outcome fetchOutcome(Parameters parameters) {
@@ -129,6 +166,8 @@ record Purchases(Viewer viewer, FeedIndex index) {
             quote = quoteAlternatives(client, key.feedId(), row.getValue("revision", ReservationRequest.class))
                     .orElse(quote);
         }
+        quote = PriceSearch.describeLowestPrice(
+                quote, limit -> client.quoteRevision(key.feedId(), revision.withMaxPriceMicros(limit)));
         return new Member(
                 key.origin(), key.feedId(), null, revision, quote, computeRunningMicros(client, key.feedId(), quote));
     }
@@ -141,16 +180,9 @@ record Purchases(Viewer viewer, FeedIndex index) {
         if (!quote.available() || getCreditMicros(quote) == 0) {
             return 0;
         }
-        Instant now = Instant.now();
-        double runningMicros = client.getFeed(feedId).stream()
-                .flatMap(feed -> feed.reservations().stream())
-                .filter(part -> part.start().isBefore(now.plus(QUOTE_VALIDITY))
-                        && part.end().isAfter(now))
-                .mapToDouble(part -> (double) Objects.requireNonNull(part.totalMicros())
-                        * QUOTE_VALIDITY.toSeconds()
-                        / Duration.between(part.start(), part.end()).toSeconds())
-                .sum();
-        return Math.min(getCreditMicros(quote), (long) Math.ceil(runningMicros));
+        return client.getFeed(feedId)
+                .map(feed -> RunningCosts.computeMaxDecreaseMicros(feed, getCreditMicros(quote)))
+                .orElse(0L);
     }
 
     /** An origin finds alternatives only for one reservation, so this returns nothing for a feed that has several. */
@@ -181,7 +213,7 @@ record Purchases(Viewer viewer, FeedIndex index) {
                 .reroutePercent(row.hasField("reroute_percent") ? row.getCount("reroute_percent") : null);
         Member primary = quoteRequest(
                 origin,
-                row.getText("feed_id"),
+                findUnusedId(origin, row.getText("feed_id"), row),
                 request.protectable(row.getFlag("backup")).build());
         if (!row.getFlag("backup")) {
             return List.of(primary);
@@ -191,29 +223,54 @@ record Purchases(Viewer viewer, FeedIndex index) {
                 .diverseFromPath(primary.quote().available() ? primary.quote().path() : null);
         // Without a start, each quote would take the second of its own arrival.
         request.start(primary.quote().start());
-        Member backup = quoteRequest(origin, primary.id() + ":backup", request.build());
+        Member backup = quoteRequest(origin, findUnusedId(origin, primary.id() + ":backup", row), request.build());
         request.diverseFromPath(null).diverseFrom(primary.id()).start(start);
         return List.of(primary, new Member(origin, backup.id(), request.build(), null, backup.quote(), 0));
     }
 
     private Member quoteRequest(String origin, String requestId, ReservationRequest request) {
         BrokerClient client = viewer.requireOrigin(origin);
-        return new Member(
-                origin, findUnusedId(client, requestId), request, null, client.quote(request.withAlternatives()), 0);
+        Quote quote = PriceSearch.describeLowestPrice(client.quote(request.withAlternatives()), limit -> {
+            ObjectNode body = Json.MAPPER.valueToTree(request);
+            return client.quote(
+                    Json.MAPPER.convertValue(body.put("max_price_micros", limit), ReservationRequest.class));
+        });
+        return new Member(origin, requestId, request, null, quote, 0);
     }
 
-    /** Returns {@code baseId}, with a suffix such as ":r1" if it was refused, released or written off. Throws if it is booked. */
-    private static String findUnusedId(BrokerClient client, String baseId) {
+    /**
+     * Returns {@code baseId}, with a suffix such as ":r1" if it was refused, released or written off. If it is booked at any origin,
+     * this throws, unless the page has generated it and the row cannot be a repetition of that feed.
+     */
+    private String findUnusedId(String origin, String baseId, Parameters row) {
+        String match = row.getTextsByName("labels").get("match");
         for (int retryCount = 0; ; retryCount++) {
             String requestId = retryCount == 0 ? baseId : baseId + ":r" + retryCount;
+            Optional<FeedSummary> other = index.findBookedFeed(requestId)
+                    .filter(feed -> !feed.origin().equals(origin));
             try {
+                BrokerClient client = viewer.requireOrigin(origin);
                 Optional<Reservation> used = client.get(requestId);
-                if (used.isEmpty()) {
+                if (used.isEmpty() && other.isEmpty()) {
                     return requestId;
                 }
-                if (used.get().outcome() != Reservation.Outcome.REFUSED
-                        && client.getFeed(requestId).filter(Feed::isReleased).isEmpty()) {
-                    throw new HttpException(409, "The ID " + requestId + " is already used. Nothing was bought.");
+                Optional<Reservation> booked = used.filter(request -> request.outcome() != Reservation.Outcome.REFUSED
+                        && client.getFeed(requestId).filter(Feed::isReleased).isEmpty());
+                Optional<Map<String, String>> bookedLabels =
+                        booked.map(Reservation::labels).or(() -> other.map(FeedSummary::labels));
+                if (bookedLabels.isPresent()
+                        && !(row.getFlag("generated_id")
+                                && (row.getFlag("joins_match")
+                                        || !Objects.equals(
+                                                match, bookedLabels.get().get("match"))))) {
+                    throw new HttpException(
+                            409,
+                            "The ID %s is already used at carrier %s. Nothing was bought."
+                                    .formatted(
+                                            requestId,
+                                            booked.isPresent()
+                                                    ? origin
+                                                    : other.orElseThrow().origin()));
                 }
             } catch (WrittenOffException _) {
                 // The origin remembers requestId, but nothing of it is booked.

@@ -59,9 +59,16 @@ record SetupHistogram(NavigableMap<Double, Double> valuesByBound, double refusal
     }
 
     SetupHistogram add(SetupHistogram other) {
+        // Nodes of different releases have different bounds.
         NavigableMap<Double, Double> sums = new TreeMap<>(valuesByBound);
-        other.valuesByBound.forEach((bound, value) -> sums.merge(bound, value, Double::sum));
+        sums.putAll(other.valuesByBound);
+        sums.replaceAll((bound, _) -> getValueUpTo(bound) + other.getValueUpTo(bound));
         return new SetupHistogram(sums, refusals + other.refusals, decisions + other.decisions);
+    }
+
+    private double getValueUpTo(double bound) {
+        Map.Entry<Double, Double> bucket = valuesByBound.floorEntry(bound);
+        return bucket == null ? 0 : bucket.getValue();
     }
 
     double getTotal() {

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** A statement for the page. It omits and names the carriers that do not answer, and have no known site, or no known feed with its label. */
+/** A statement for the page. It omits and names the carriers that do not answer. */
 record StatementTable(
         List<Statement.Line> lines,
         int unsettledCount,
@@ -30,9 +30,7 @@ record StatementTable(
                 false));
         String label = parameters.hasField("label") ? parameters.getText("label") : null;
         federation.addOrigins(index.listOriginsWithFeeds());
-        List<String> omittedOrigins = label == null
-                ? index.listStaleOrigins(federation.listOrigins())
-                : index.listUnrelatedStaleOrigins(label);
+        List<String> omittedOrigins = index.listStaleOrigins();
         statement.addFromOrigins(federation, omittedOrigins, label == null ? null : FeedIndex.createLabelFilter(label));
         StringBuilder csv = new StringBuilder();
         try {

@@ -1,5 +1,6 @@
 package io.bwbroker.cli.console;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.bwbroker.cli.support.ClusterManifest.Domain;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.Connection;
@@ -7,12 +8,15 @@ import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.Directory;
 import io.bwbroker.client.FederationClient;
+import io.bwbroker.client.Json;
 import io.bwbroker.client.OperatorClient;
 import io.bwbroker.client.OutcomeUnknownException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -36,6 +40,7 @@ record Viewer(
         SortedMap<String, OperatorClient> statusClients,
         boolean readOnly)
         implements AutoCloseable {
+    private static final Duration DIRECTORY_TIMEOUT = Duration.ofSeconds(5);
 
     static Viewer open(Connection connection, ConsoleOptions options) {
         Set<String> unknownDomains = new HashSet<>(options.domainIds);
@@ -79,16 +84,34 @@ record Viewer(
                         options.readOnly);
     }
 
-    /** Returns the directory of the first domain that answers. The clients' own timeouts limit the wait. */
-    Directory fetchDirectory() {
+    /** Returns the directory of the first domain that answers. An operator gets nothing if none does, and can still watch the nodes. */
+    Optional<Directory> fetchDirectory() {
         if (federation != null) {
-            return federation.getDirectory();
+            return Optional.of(federation.getDirectory());
         }
-        return BrokerCalls.callAny(
-                operators.values().stream()
-                        .<Callable<Directory>>map(operator -> operator::getDirectory)
-                        .toList(),
-                Duration.ofMillis(Long.MAX_VALUE));
+        try {
+            return Optional.of(BrokerCalls.callAny(
+                    operators.values().stream()
+                            .<Callable<Directory>>map(operator -> operator::getDirectory)
+                            .toList(),
+                    DIRECTORY_TIMEOUT));
+        } catch (HttpException | OutcomeUnknownException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** Returns a directory with only the configured domains and their nodes. */
+    Directory createDomainDirectory() {
+        List<Directory.Domain> domains = statusClients.values().stream()
+                .map(OperatorClient::getEndpoint)
+                .map(endpoint -> new Directory.Domain(
+                        endpoint.id(),
+                        endpoint.nodeUrls().stream()
+                                .<JsonNode>map(
+                                        url -> Json.MAPPER.createObjectNode().put("url", url.toString()))
+                                .toList()))
+                .toList();
+        return new Directory("", domains, List.of(), List.of());
     }
 
     FederationClient requireCustomer() {

@@ -37,6 +37,12 @@ class FeedIndexTest {
         assertThat(page.announcements()).containsExactly(new Announcement("impaired", 40_000, feeds.get(1)));
     }
 
+    @Test
+    void quotedValueIsOneWord() {
+        assertThat(FeedIndex.parseWords(" match:\"Leeds v York, 19:45\" d1 note:\"a \"\"b\"\" c\""))
+                .containsExactly("match:leeds v york, 19:45", "d1", "note:a \"b\" c");
+    }
+
     private Page selectPage(String text, String status, int pageIndex) {
         return FeedIndex.selectPage(
                 feeds, new Search(text, status, Instant.MIN, Instant.MAX, false), pageIndex, Map.of());

@@ -53,7 +53,7 @@ abstract class AccessScenarios extends ConsoleFixture {
         String url = server.getSignInUrl();
         signIn(server);
         browser.openUrl(url);
-        browser.awaitText("#alert", "not signed in");
+        browser.awaitText("#alert", "link has already been used.*not signed in.*Open the last one");
     }
 
     @Test

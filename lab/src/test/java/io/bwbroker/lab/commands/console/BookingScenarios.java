@@ -188,11 +188,11 @@ abstract class BookingScenarios extends ConsoleFixture {
     }
 
     @Test
-    void citesTheTypedLimitAndOffersNoBookingWithoutAPrice() throws Exception {
+    void citesTheLowestPriceAndOffersNoBookingWithoutAPrice() throws Exception {
         fillBooking("limited", "stadium", "newsroom");
         browser.typeText("#max-price", "2.99");
         browser.click("#quote");
-        browser.awaitText("#booking-result", "unavailable.*price.*max price 2.99");
+        browser.awaitText("#booking-result", "unavailable.*cheapest route needs a price limit of 3.00");
         browser.awaitCount("#book:disabled", 1);
     }
 

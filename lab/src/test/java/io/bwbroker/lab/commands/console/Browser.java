@@ -89,11 +89,16 @@ final class Browser implements AutoCloseable {
 
     /** Returns by how much the page is wider than a viewport of {@code widthPixels}. */
     long measureOverflowPixels(int widthPixels) {
+        return measureOverflowPixels(widthPixels, "html");
+    }
+
+    /** Returns by how much the content of {@code selector} is wider than that element, in a viewport of {@code widthPixels}. */
+    long measureOverflowPixels(int widthPixels, String selector) {
         driver.executeCdpCommand(
                 "Emulation.setDeviceMetricsOverride",
                 Map.of("width", widthPixels, "height", 800, "deviceScaleFactor", 1, "mobile", false));
         long overflowPixels = (Long) driver.executeScript(
-                "return document.documentElement.scrollWidth - document.documentElement.clientWidth");
+                "return arguments[0].scrollWidth - arguments[0].clientWidth", findElement(selector));
         driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
         return overflowPixels;
     }
@@ -124,6 +129,32 @@ final class Browser implements AutoCloseable {
         String text = dialog.getText();
         dialog.accept();
         return text;
+    }
+
+    /** Returns the text of the dialog, and leaves it open. */
+    String readDialog() throws InterruptedException {
+        retryUntilSuccess(() -> driver.switchTo().alert());
+        return driver.switchTo().alert().getText();
+    }
+
+    /** Returns the result of the script {@code body}, as text. */
+    String runScript(String body) {
+        return String.valueOf(driver.executeScript(body));
+    }
+
+    /** Collects every text that {@code selector} shows from now on, for {@link #listRecordedTexts}. */
+    void recordTexts(String selector) {
+        driver.executeScript("""
+                const selector = arguments[0];
+                window.recordedTexts = new Set();
+                const record = () => recordedTexts.add(document.querySelector(selector)?.textContent ?? '');
+                new MutationObserver(record).observe(document.body, {childList: true, subtree: true});
+                record();
+                """, selector);
+    }
+
+    List<String> listRecordedTexts() {
+        return List.of(runScript("return [...recordedTexts].join('|')").split("\\|"));
     }
 
     void clickButton(String containerSelector, String label) throws InterruptedException {

@@ -24,6 +24,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -70,8 +71,12 @@ abstract class ConsoleFixture {
     private final List<AutoCloseable> cleanupActions = new ArrayList<>();
 
     static void startClusterAndBrowser() throws Exception {
+        startClusterAndBrowser(TOPOLOGY);
+    }
+
+    static void startClusterAndBrowser(String topology) throws Exception {
         browser = new Browser();
-        cluster = TestCluster.start(TOPOLOGY);
+        cluster = TestCluster.start(topology);
         federation = cluster.createConnection().openFederation();
     }
 
@@ -199,10 +204,20 @@ abstract class ConsoleFixture {
         browser.awaitText("#booking-title", "^Change");
     }
 
+    static void terminateReservation(String domainId, Reservation reservation) {
+        try (OperatorClient owner = cluster.createConnection().openOperator(domainId)) {
+            owner.terminateReservation(reservation.reservationId(), "unpaid");
+        }
+    }
+
     static void setSetupFee(String domainId, long feeMicros) {
+        editTerms(domainId, terms -> terms.withObjectProperty("pricing").put("setup_fee_micros", feeMicros));
+    }
+
+    static void editTerms(String domainId, Consumer<ObjectNode> editor) {
         try (OperatorClient operator = cluster.createConnection().openOperator(domainId)) {
             ObjectNode terms = (ObjectNode) operator.call("GET", "/v1/domain/terms", null);
-            terms.withObjectProperty("pricing").put("setup_fee_micros", feeMicros);
+            editor.accept(terms);
             operator.call("PUT", "/v1/domain/terms", terms);
         }
     }

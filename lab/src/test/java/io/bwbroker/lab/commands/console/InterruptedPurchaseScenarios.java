@@ -35,9 +35,10 @@ abstract class InterruptedPurchaseScenarios extends ConsoleFixture {
         browser.awaitText("#booking-result", "Nothing was bought or changed at s.*already confirmed Half-1");
 
         browser.click("#quote");
-        browser.awaitText("#booking-result", "Total.39.00 EUR");
+        browser.awaitText("#booking-result", "Total of the rest.39.00 EUR");
         browser.click("#book");
-        browser.awaitText("#notice", "Confirmed");
+        browser.awaitText(
+                "#notice", "Confirmed for 39.00 EUR. With Half-1, confirmed earlier, the total is 4[26].00 EUR");
         browser.awaitCount(".open-purchase", 0);
         assertThat(listBookedReservations()).extracting(Reservation::requestId).containsExactly("Half-1", "Half-2");
     }
@@ -51,7 +52,8 @@ abstract class InterruptedPurchaseScenarios extends ConsoleFixture {
 
         browser.awaitText("#extension-price", "Extra time for overtime-2: 4.00 EUR");
         browser.click("#extend");
-        browser.awaitText("#notice", "Extended for 7.00 EUR");
+        browser.awaitText(
+                "#notice", "Extended for 4.00 EUR. With overtime-1, confirmed earlier, the total is 7.00 EUR");
         assertThat(List.of(getFeed("a", "overtime-1"), getFeed("s", "overtime-2")))
                 .extracting(Feed::end)
                 .containsOnly(tomorrow.plus(210, MINUTES));

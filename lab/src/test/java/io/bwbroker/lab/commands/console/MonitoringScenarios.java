@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** The console shows load, outages and failures as they are, and marks what it does not know. */
@@ -130,8 +131,8 @@ abstract class MonitoringScenarios extends ConsoleFixture {
             browser.awaitText("#health", "7 of 7.8 of 9 nodes ready");
 
             cluster.pauseNode(followers.getLast());
-            browser.awaitText("#full-links", "\\+\nunknown for a$");
-            browser.awaitText("#rate", "unknown for a$");
+            browser.awaitText("#full-links", "\\+\nof \\d+, with access links; unknown for a$");
+            browser.awaitText("#rate", "as origin: \\d+ setups.*unknown for a$");
             browser.awaitText("#health", "6 of 7");
             browser.awaitText("#details", "Load.unknown.*calendar is unknown");
             browser.awaitText("#list-summary", "stale: no answer from a");
@@ -166,7 +167,10 @@ abstract class MonitoringScenarios extends ConsoleFixture {
             sendSignal("CONT", console);
             browser.awaitCount("body.stale", 0);
             console.destroy();
-            browser.awaitText("#alert", "Run \"bwbroker console\" again with --port \\d+");
+            browser.awaitText(
+                    "#alert",
+                    "Run \"bwbroker console --dir "
+                            + Pattern.quote(cluster.getDirectory().toString()) + " .*--port \\d+\"");
         } finally {
             console.destroyForcibly().waitFor();
         }

@@ -88,11 +88,13 @@ abstract class StaleViewScenarios extends ConsoleFixture {
         List<String> feedIds = List.of("rebought", "unprotected");
         feedIds.forEach(feedId ->
                 reserveFeed(feedId, createRequest("arena", "studio", 1000).start(tomorrow)));
-        terminateReservation(origin.extend("rebought-extra", "rebought", Duration.ofMinutes(30)));
+        terminateReservation("u", origin.extend("rebought-extra", "rebought", Duration.ofMinutes(30)));
         origin.reviseFeed("rebought", "repair", FeedRevision.EMPTY);
-        terminateReservation(reserveFeed(
-                "unprotected-backup",
-                createRequest("arena", "studio", 1000).start(tomorrow).diverseFrom("unprotected")));
+        terminateReservation(
+                "u",
+                reserveFeed(
+                        "unprotected-backup",
+                        createRequest("arena", "studio", 1000).start(tomorrow).diverseFrom("unprotected")));
         feedIds.forEach(origin::releaseFeed);
 
         browser.openUrl(startConsole(View.CUSTOMER).getSignInUrl());
@@ -227,9 +229,11 @@ abstract class StaleViewScenarios extends ConsoleFixture {
     @Test
     void advisesHowToBuyATerminatedBackupAndReportsTheRefund() throws Exception {
         reserveFeed("advised", createRequest("arena", "studio", 1000).start(tomorrow));
-        terminateReservation(reserveFeed(
-                "lost-backup",
-                createRequest("arena", "studio", 1000).start(tomorrow).diverseFrom("advised")));
+        terminateReservation(
+                "u",
+                reserveFeed(
+                        "lost-backup",
+                        createRequest("arena", "studio", 1000).start(tomorrow).diverseFrom("advised")));
         openPanel("advised");
         browser.awaitText("#details .warning", "choose Change, and then Book without an edit");
         openChange();
@@ -245,7 +249,7 @@ abstract class StaleViewScenarios extends ConsoleFixture {
     void namesTheTerminatedFeedOfALabel() throws Exception {
         var request = createRequest("arena", "studio", 1000).start(tomorrow).labels(Map.of("match", "reduced"));
         reserveFeed("reduced-1", request);
-        terminateReservation(reserveFeed("reduced-2", request));
+        terminateReservation("u", reserveFeed("reduced-2", request));
 
         openPanel("match:reduced");
         browser.awaitText("#details .warning", "terminated.*reduced-2");
@@ -260,7 +264,7 @@ abstract class StaleViewScenarios extends ConsoleFixture {
         Reservation match =
                 reserveFeed("cut-off", createRequest("arena", "studio", 1000).start(tomorrow));
         federation.getClient("s").extend("remainder", "cut-off", Duration.ofMinutes(30));
-        terminateReservation(match);
+        terminateReservation("u", match);
         federation.getClient("s").release("remainder");
 
         browser.openUrl(startConsole(View.CUSTOMER).getSignInUrl());
@@ -327,11 +331,5 @@ abstract class StaleViewScenarios extends ConsoleFixture {
                 .flatMap(List::stream)
                 .toArray(String[]::new));
         assertThat(result.exitCode()).as(result.stderr()).isZero();
-    }
-
-    private static void terminateReservation(Reservation reservation) {
-        try (OperatorClient owner = cluster.createConnection().openOperator("u")) {
-            owner.terminateReservation(reservation.reservationId(), "unpaid");
-        }
     }
 }
