@@ -23,6 +23,7 @@ class FeedBackupTest {
     private static final FeedRevision ADD_BACKUP =
             FeedRevision.newBuilder().setBackup(true).build();
     private static final List<String> SHORTEST_PATH = List.of("d0-p", "p-q", "q-z");
+    private static final long MOVED_START_S = FeedScenario.START_S + 18_000;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -105,27 +106,72 @@ class FeedBackupTest {
         assertThat(feeds.getHealth()).isEqualTo(Feed.Health.OK);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7})
+    void newPrimaryAvoidsMovedBackupsThatFollowEachOther(long seed) {
+        FeedScenario feeds = new FeedScenario(seed, 3, true, _ -> {});
+        feeds.reserve("feed", createRequest());
+        feeds.reserve("first", createRequest().setDiverseFrom("feed"));
+        feeds.awaitReply(feeds.scenario.release("feed")).getValue();
+        feeds.reserve("second", createRequest().setDiverseFrom("first"));
+        feeds.terminateReservation("d0", "first");
+        feeds.reserve("third", createRequest().setDiverseFrom("second"));
+
+        feeds.tryRevision(FeedRevision.newBuilder().setStartS(MOVED_START_S));
+
+        assertLegsMovedToDistinctRoutes(feeds);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7})
+    void primaryWhoseRouteIsFullAvoidsAMovedBackupThatFollowsAnother(long seed) {
+        FeedScenario feeds = new FeedScenario(
+                seed,
+                3,
+                true,
+                spec -> spec.addDomain("e", 3)
+                        .addLink("e", "e", "d0", Scenario.CAPACITY_MBPS)
+                        .addLink("ez", "e", "z", Scenario.CAPACITY_MBPS));
+        feeds.reserve("feed", createRequest().setPath(createPath("a")));
+        feeds.revise(FeedRevision.newBuilder().addClearedFields("path"));
+        feeds.reserve("second", createRequest().setDiverseFrom("feed").setPath(createPath("b")));
+        feeds.reserve("third", createRequest().setDiverseFrom("second").setPath(createPath("c")));
+        feeds.reserve(
+                "full",
+                createRequest()
+                        .setStartS(MOVED_START_S)
+                        .setMbps(Scenario.CAPACITY_MBPS)
+                        .setPath(createPath("a")));
+
+        feeds.tryRevision(FeedRevision.newBuilder().setStartS(MOVED_START_S));
+
+        assertLegsMovedToDistinctRoutes(feeds);
+    }
+
     @Test
     void rerouteAvoidsABackupThatFollowsAnother() {
         FeedScenario feeds = new FeedScenario(3, true);
-        feeds.reserve(
-                "feed", createRequest().setPath(Path.newBuilder().addLinks("a").addLinks("az")));
-        feeds.reserve(
-                "second",
-                createRequest()
-                        .setDiverseFrom("feed")
-                        .setPath(Path.newBuilder().addLinks("b").addLinks("bz")));
-        feeds.reserve(
-                "third",
-                createRequest()
-                        .setDiverseFrom("second")
-                        .setPath(Path.newBuilder().addLinks("c").addLinks("cz")));
+        feeds.reserve("feed", createRequest().setPath(createPath("a")));
+        feeds.reserve("second", createRequest().setDiverseFrom("feed").setPath(createPath("b")));
+        feeds.reserve("third", createRequest().setDiverseFrom("second").setPath(createPath("c")));
 
         feeds.cutLink("a");
         feeds.scenario.runForMs(3_000);
 
         assertThat(feeds.listLive(false)).extracting(Reservation::getRequestId).containsExactly("feed");
         assertThat(feeds.getHealth()).isEqualTo(Feed.Health.OK);
+    }
+
+    private static void assertLegsMovedToDistinctRoutes(FeedScenario feeds) {
+        assertThat(feeds.getFeed().listBooked())
+                .hasSize(3)
+                .allMatch(part -> part.getStartS() == MOVED_START_S)
+                .flatExtracting(Reservation::getPathList)
+                .doesNotHaveDuplicates();
+    }
+
+    private static Path.Builder createPath(String transitId) {
+        return Path.newBuilder().addLinks(transitId).addLinks(transitId + "z");
     }
 
     /** The shortest route crosses both routes of the only diverse pair. The detour is diverse from all three. */

@@ -46,6 +46,10 @@ final class FeedScenario {
     }
 
     FeedScenario(int routeCount, boolean refunds, Consumer<FederationSpec> specEditor) {
+        this(0, routeCount, refunds, specEditor);
+    }
+
+    FeedScenario(long seed, int routeCount, boolean refunds, Consumer<FederationSpec> specEditor) {
         FederationSpec spec = new FederationSpec().addDomain("d0", 3).addDomain("z", 3);
         for (String id : List.of("a", "b", "c").subList(0, routeCount)) {
             spec.addDomain(id, 3)
@@ -59,7 +63,7 @@ final class FeedScenario {
                 spec.editTerms(id).addRefundTiers(RefundTier.getDefaultInstance());
             }
         }
-        scenario = new Scenario(spec, BrokerOptions.DEFAULT, Set.of());
+        scenario = new Scenario(seed, spec, BrokerOptions.DEFAULT, Set.of());
     }
 
     /** An hour of 1 Gbps, which costs 3,600 micros and a setup fee of 100 in each of three domains. */

@@ -35,7 +35,11 @@ final class Scenario {
     private Predicate<Envelope> dropped = envelope -> false;
 
     Scenario(FederationSpec spec, BrokerOptions options, Set<String> impersonatedDomainIds) {
-        federation = new Federation(0, spec, options, true);
+        this(0, spec, options, impersonatedDomainIds);
+    }
+
+    Scenario(long seed, FederationSpec spec, BrokerOptions options, Set<String> impersonatedDomainIds) {
+        federation = new Federation(seed, spec, options, true);
         checked = CheckedFederation.start(
                 federation, Conditions.createFaultless(1_000, 2_000), AbstractGroup::new, impersonatedDomainIds);
         client = checked.client();

@@ -109,28 +109,31 @@ public final class Diversity {
 
     /** Returns the present routes of the backups that a revision changes together with its primary {@code member}, and that must avoid it. */
     List<Route> listBackupRoutes(Reservation member) {
-        if (!member.hasIntent() || !Reservations.isPrimary(member)) {
-            return List.of();
-        }
-        Set<List<String>> paths = members.stream()
-                .filter(backup -> isBackupOf(backup, member) && !mayShareRoute(member, backup))
-                .map(backup -> List.copyOf(backup.getPathList()))
-                .collect(Collectors.toSet());
-        return getBookedByRoute(member).keySet().stream()
-                .filter(route -> paths.contains(route.links()))
-                .toList();
+        return member.hasIntent() && Reservations.isPrimary(member)
+                ? listPresentRoutes(member, members.stream(), false)
+                : List.of();
     }
 
-    /** Returns the routes of the backups that follow another backup, if {@code member} changes their primary. */
+    /** Returns the present routes of the backups that follow another backup, if {@code member} changes their primary. */
     List<Route> listFollowerRoutes(Reservation member) {
         if (!Reservations.isPrimary(member)
                 || !(member.hasIntent() || member.getRequest().hasReplaces())) {
             return List.of();
         }
-        return getBookedByRoute(member).entrySet().stream()
-                .filter(booked -> booked.getValue().stream()
-                        .anyMatch(backup -> isBackupOf(backup, member) && mayShareRoute(member, backup)))
-                .map(Map.Entry::getKey)
+        Stream<Reservation> unchanged = getBookedByRoute(member).values().stream()
+                .flatMap(List::stream)
+                .filter(booked -> !endingIds.contains(booked.getRequestId()));
+        return listPresentRoutes(member, Stream.concat(members.stream(), unchanged), true);
+    }
+
+    /** Returns the booked routes on which {@code candidates} has a backup of {@code primary} with the given result of {@link #mayShareRoute}. */
+    private List<Route> listPresentRoutes(Reservation primary, Stream<Reservation> candidates, boolean mayShare) {
+        Set<List<String>> paths = candidates
+                .filter(backup -> isBackupOf(backup, primary) && mayShareRoute(primary, backup) == mayShare)
+                .map(backup -> List.copyOf(backup.getPathList()))
+                .collect(Collectors.toSet());
+        return getBookedByRoute(primary).keySet().stream()
+                .filter(route -> paths.contains(route.links()))
                 .toList();
     }
 
