@@ -3,6 +3,7 @@ package io.bwbroker.simulation.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.StateMachine.Urgency;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +28,15 @@ class SlowLinkTest {
         fixture.group.setBandwidthKbps(kbps, (_, _) -> true);
 
         assertThat(countElectionsUnderLoad(fixture)).isZero();
+    }
+
+    /** The known issue replica-16. The expected election count is zero, as in {@link #slowLinksOfAllMembersCauseNoElection}. */
+    @Test
+    void expectedFailureLinksOf500KbpsCauseRepeatedElections() {
+        GroupFixture fixture = GroupFixture.startGroup(3, 1);
+        fixture.group.setBandwidthKbps(500, (_, _) -> true);
+
+        assertThat(countElectionsUnderLoad(fixture)).isGreaterThan(1);
     }
 
     @ParameterizedTest
