@@ -191,6 +191,12 @@ final class FeedChecker {
                         replacement);
                 return;
             }
+            // As for the main time, a reservation that has taken over running time counts from its own start.
+            if (named.getStartS() <= Math.min(old.getStartS(), named.getArrivalMs() / 1000)
+                    && old.getStartMoveCount() == named.getStartMoveCount()
+                    && Reservations.getSegmentId(old).equals(segmentId)) {
+                startS = Math.max(startS, named.getStartS());
+            }
         }
         verify(
                 replacement.getEndS() == RequestChecker.computeEndS(replacement.getRequest(), startS, old.getEndS()),

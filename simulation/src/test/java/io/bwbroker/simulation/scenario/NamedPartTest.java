@@ -181,6 +181,24 @@ class NamedPartTest {
                 .isEqualTo(startS + 3_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void durationCountsFromTheTakeoverOfRunningExtraTime(boolean rerouted) {
+        feeds.reserve("feed", createRequest().setStartS(feeds.getNowS() - 58).setDurationS(60));
+        feeds.extend("extra", "feed");
+        feeds.scenario.runForMs(5_000);
+        Reservation wide = feeds.reserve("wide", createReplacement("extra").setMbps(2_000));
+        feeds.scenario.runForMs(5_000);
+        if (rerouted) {
+            feeds.cutLink(wide.getPath(0));
+        }
+        assertThat(feeds.listEvents(Event.Type.REPLACED)).hasSize(rerouted ? 2 : 1);
+
+        assertThat(feeds.reserve("short", createReplacement("wide").setDurationS(600))
+                        .getEndS())
+                .isEqualTo(wide.getStartS() + 600);
+    }
+
     @Test
     void moveKeepsTheDurationBeforeTheReroute() {
         reserveReroutedMatch();

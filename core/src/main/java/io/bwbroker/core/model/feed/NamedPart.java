@@ -93,12 +93,16 @@ public record NamedPart(Reservation named, Reservation present, long startS, lon
         if (present.getRequestId().equals(named.getRequestId()) || startS > present.getArrivalMs() / 1000) {
             return startS;
         }
+        boolean keepsStart = named.getStartS() <= startS && present.getStartMoveCount() == named.getStartMoveCount();
         List<FeedSegment> extraTime = LegSegments.listExtraTime(feed.getIntent(), named);
         if (!extraTime.isEmpty()) {
-            return Math.min(startS, extraTime.getFirst().getStartS());
+            // A move increments start_move_count of extra time only while that is running.
+            boolean wasRunning = named.getStartS() <= named.getArrivalMs() / 1000;
+            long segmentStartS = extraTime.getFirst().getStartS();
+            return Math.min(
+                    startS, keepsStart && wasRunning ? Math.max(segmentStartS, named.getStartS()) : segmentStartS);
         }
         long feedStartS = feed.getIntent().getStartS();
-        boolean keepsStart = named.getStartS() <= startS && present.getStartMoveCount() == named.getStartMoveCount();
         return Math.min(startS, keepsStart ? Math.max(feedStartS, named.getStartS()) : feedStartS);
     }
 }
