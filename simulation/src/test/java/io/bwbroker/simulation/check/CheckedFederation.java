@@ -2,6 +2,7 @@ package io.bwbroker.simulation.check;
 
 import static com.google.common.base.Verify.verify;
 
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.simulation.federation.Conditions;
@@ -137,13 +138,13 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
             return;
         }
         List<List<Object>> expected;
-        long waitingCount;
+        long earlierCount;
         do {
             expected = describeOrigins();
-            waitingCount = countRefusedForPrice();
+            earlierCount = countNewlyAffordableReroutes();
             federation.getScheduler().runForMs(REROUTE_OBSERVATION_MS);
             federation.getScheduler().runUntil(() -> findUnfinished(Set.of()) == null, REROUTE_TIMEOUT_MS);
-        } while (countRefusedForPrice() < waitingCount);
+        } while (countNewlyAffordableReroutes() > earlierCount);
         List<List<Object>> actual = describeOrigins();
         verify(
                 actual.equals(expected),
@@ -153,21 +154,19 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
     }
 
     /**
-     * Returns how many stored refusals that time may end are of the reroute of a reservation that is still booked. Only the first lasting
-     * refusal is stored, so that of a running reservation for {@code capacity} can hide a later one for {@code price}.
+     * Returns how many confirmed reroutes of a running reservation would have exceeded their price limit {@link #REROUTE_OBSERVATION_MS}
+     * earlier. The stored refusals do not show that, because the first lasting one hides a later one for {@code price}.
      */
-    private long countRefusedForPrice() {
-        return listRefusedReroutes().stream()
-                .filter(row -> row.getRefusal().getReason() == Refusal.Reason.PRICE
-                        || (row.getRefusal().getReason() == Refusal.Reason.CAPACITY
-                                && row.getStartS() <= row.getArrivalMs() / 1000 + 1))
+    private long countNewlyAffordableReroutes() {
+        return model.getDomains().stream()
+                .flatMap(domain -> domain.getReservations().values().stream())
+                .filter(row -> row.getRequest().getReroute()
+                        && Reservations.wasConfirmed(row)
+                        && row.getStartS() <= row.getArrivalMs() / 1000 + 1)
                 .filter(row -> {
-                    String originId = row.getHops(0).getDomain();
-                    return model.getDomain(originId)
-                                    .findReservation(CheckedClient.getReservationId(
-                                            originId, row.getRequest().getReplaces()))
-                                    .getPhase()
-                            == Reservation.Phase.CONFIRMED;
+                    double durationMs = 1000.0 * (row.getEndS() - row.getStartS());
+                    return row.getTotalMicros() * (durationMs + REROUTE_OBSERVATION_MS) / durationMs
+                            > row.getRequest().getMaxPriceMicros();
                 })
                 .count();
     }
