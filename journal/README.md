@@ -103,6 +103,7 @@
 - [Reading a workbook's XML directly](decisions/workbook-reader.md)
 - [Names, addresses and files on real machines](decisions/real-machines.md)
 - [Commands beside an origin that is down](decisions/silent-origins.md)
+- [A purchase names the paths of its quote](decisions/expected-paths.md)
 - [Working beside one earlier release](decisions/supported-releases.md)
 
 ## Structure and tests
