@@ -26,7 +26,6 @@ import io.bwbroker.core.origin.Origin;
 import io.bwbroker.core.origin.calls.CustomerHandler;
 import io.bwbroker.core.origin.calls.FeedHandler;
 import io.bwbroker.core.origin.calls.GroupHandler;
-import io.bwbroker.core.origin.flow.DepositBarrier;
 import io.bwbroker.core.origin.flow.PendingCalls;
 import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.recovery.CallGuard;
@@ -231,7 +230,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         origin.getResumer()
                 .addResumeListener(() -> sessions.listConnected().forEach(terminations::onNeighbourConnected));
         origin.getResumer().addResumeListener(outages::resumeAnnouncements);
-        origin.getParticipant().setDepositBarrier(new DepositBarrier(witnesses.getReplicator()));
+
         origin.getParticipant().setOverlapListener(outages::announceToReplacement);
         GroupHandler groups = origin.getGroupHandler();
         leadership = new Leadership(

@@ -29,7 +29,6 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -252,11 +251,6 @@ public final class Participant implements NeighbourListener {
     /** {@code listener} receives each attempt whose presumed credits have changed, so that the next domain is owed them. */
     public void setPresumedListener(Consumer<LocalAttempt> listener) {
         presumedListener = listener;
-    }
-
-    /** {@code barrier} runs an action once the witnesses have this domain's deposits. */
-    public void setDepositBarrier(Executor barrier) {
-        sender.setDepositBarrier(barrier);
     }
 
     /** Appends the adjustments of {@code deposited} that this domain lacks, if it has the credit. */

@@ -21,7 +21,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Sends signals along the path of an attempt, and knows which neighbours are down. */
@@ -40,8 +39,6 @@ final class SignalSender {
 
     /** The attempts that this leader has committed, and for which it has neither sent {@code COMMITTED} nor written a credit. */
     private final Set<AttemptKey> unacknowledgedCommits = new HashSet<>();
-
-    private Executor depositBarrier = Runnable::run;
 
     SignalSender(LeaderLog log, Scheduler scheduler, BrokerEnvironment environment, OriginListener origin) {
         this.log = log;
@@ -90,13 +87,9 @@ final class SignalSender {
         }
     }
 
-    void setDepositBarrier(Executor barrier) {
-        depositBarrier = barrier;
-    }
-
     /** Runs {@code action} once the appended records are durable, and the witnesses have their deposits. */
     void runWhenDeposited(Runnable action) {
-        log.runWhenAllDurable(() -> depositBarrier.execute(action));
+        log.runWhenAllDurable(() -> log.runWhenDeposited(action));
     }
 
     /** Sends a {@code BUSY} or {@code OVERLOADED} whose cause is load. */
