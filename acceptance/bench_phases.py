@@ -11,7 +11,9 @@ import os
 import socket
 import subprocess
 import time
+from bisect import bisect
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from itertools import pairwise
@@ -28,6 +30,7 @@ REPLICATION_ROUND_COUNT = 3
 PROBE_COUNT = 1000
 BLOCK_BYTES = 4096
 SAMPLE_INTERVAL_S = 0.05
+MACHINE_SAMPLE_INTERVAL_S = 0.004
 CLUSTER_WINDOW_MS = 100
 
 
@@ -42,6 +45,15 @@ class Setup:
 
     def list_durations_ms(self) -> list[float]:
         return [end - start for start, end in pairwise(self.times_ms)]
+
+
+@dataclass
+class MachineSample:
+    time_ms: float
+    # The columns of the line `cpu` in /proc/stat.
+    cpu_ticks: list[int]
+    runnable_count: int
+    disk_wait_count: int
 
 
 def format_percentiles(values: list[float], *percents: int) -> str:
@@ -94,11 +106,11 @@ def print_threads(nodes: list[Node], hub: Node, duration_s: float) -> None:
     tasks_by_kind = defaultdict(list)
     for node in nodes:
         role = node.get_status()["role"]
-        names: set[str] = set()
-        for task in sorted(Path(f"/proc/{node.find_pid()}/task").iterdir(), key=lambda path: int(path.name)):
-            if (name := (task / "comm").read_text().strip()) in ("state", "log-writer") and name not in names:
-                # A thread inherits its name if a library starts it.
-                names.add(name)
+        names = {task: (task / "comm").read_text().strip() for task in Path(f"/proc/{node.find_pid()}/task").iterdir()}
+        for name in ("state", "log-writer") if role == "leader" else ("state",):
+            # A thread inherits its name if a library starts it. Thread IDs can wrap around, so compare run times.
+            if candidates := [task for task in names if names[task] == name]:
+                task = max(candidates, key=lambda candidate: read_thread_times_s(candidate)["run"])
                 tasks_by_kind[f"{role} {name}"].append(task)
                 if node is hub:
                     tasks_by_kind[f"hub {name}"].append(task)
@@ -119,6 +131,36 @@ def print_threads(nodes: list[Node], hub: Node, duration_s: float) -> None:
         disk = mean(disk_counts[task] for task in group) / sample_count
         shares = (run - kernel, kernel, queue, disk, 1 - run - queue - disk)
         print(f" {kind}: {len(group)}, " + "/".join(f"{100 * share:.1f}" for share in shares))
+
+
+def sample_machine(is_done: Callable[[], bool]) -> list[MachineSample]:
+    samples = []
+    while not is_done():
+        rows = dict(line.split(maxsplit=1) for line in Path("/proc/stat").read_text().splitlines())
+        cpu_ticks = [int(field) for field in rows["cpu"].split()]
+        thread_counts = int(rows["procs_running"]), int(rows["procs_blocked"])
+        samples.append(MachineSample(1000 * time.time(), cpu_ticks, *thread_counts))
+        time.sleep(MACHINE_SAMPLE_INTERVAL_S)
+    return samples
+
+
+def print_machine(samples: list[MachineSample], setups: list[Setup]) -> None:
+    """Prints the use of all cores during the burst, and the mean thread counts while a setup is open."""
+    sample_times_ms = [sample.time_ms for sample in samples]
+
+    def list_samples(start_ms: float, end_ms: float) -> list[MachineSample]:
+        return samples[bisect(sample_times_ms, start_ms) : bisect(sample_times_ms, end_ms)]
+
+    burst = list_samples(min(setup.times_ms[0] for setup in setups), max(map(get_end_ms, setups)))
+    ticks = [last - first for first, last in zip(burst[0].cpu_ticks, burst[-1].cpu_ticks)][:8]
+    user, nice, system, idle, disk, irq, softirq, steal = (100 * count / sum(ticks) for count in ticks)
+    shares = (user + nice, system + irq + softirq, disk, idle, steal)
+    print("cores: % user/kernel/idle with disk wait/idle/steal " + "/".join(f"{share:.1f}" for share in shares))
+    for name, group in (("all", setups), ("slowest 1%", list_slowest(setups))):
+        concurrent = [sample for setup in group for sample in list_samples(setup.times_ms[0], get_end_ms(setup))]
+        runnable_count = mean(sample.runnable_count for sample in concurrent)
+        disk_wait_count = mean(sample.disk_wait_count for sample in concurrent)
+        print(f" threads during {name}: runnable {runnable_count:.1f}, in disk wait {disk_wait_count:.1f}")
 
 
 def read_record_times_ms(cluster: Cluster) -> dict[tuple[str, ...], int]:
@@ -147,9 +189,13 @@ def read_setups(cluster: Cluster, history_file: Path) -> list[Setup]:
     return setups
 
 
+def list_slowest(setups: list[Setup]) -> list[Setup]:
+    """Returns the slowest 1%."""
+    return sorted(setups, key=Setup.get_latency_ms)[-max(1, len(setups) // 100) :]
+
+
 def print_phases(setups: list[Setup]) -> None:
-    ordered = sorted(setups, key=Setup.get_latency_ms)
-    slowest = ordered[-max(1, len(ordered) // 100) :]
+    slowest = list_slowest(setups)
     last_send_ms = max(setup.times_ms[0] for setup in setups)
     print(f"latency p50/90/99/max: {format_percentiles([s.get_latency_ms() for s in setups], 50, 90, 99, 100)}")
     print(
@@ -191,11 +237,13 @@ def run_benchmark(cluster: Cluster, options: argparse.Namespace) -> None:
     started_count = read_metric(hub, "charges_total") + options.rate // 10
     with ThreadPoolExecutor() as executor:
         report = executor.submit(check_command, cluster, "bench", *arguments, "--history", history_file)
+        samples = executor.submit(sample_machine, report.done)
         wait_until("the kickoff has begun", lambda: bool(read_metric(hub, "charges_total") > started_count))
         print_threads(cluster.nodes, hub, 0.7 * options.duration)
         print(*(line for line in report.result().splitlines() if line.startswith("rate=")))
     setups = read_setups(cluster, history_file)
     print_phases(setups)
+    print_machine(samples.result(), setups)
     hop_count = mean(len(setup.domain_ids) - 1 for setup in setups)
     limit_ms = REPLICATION_ROUND_COUNT * (sync_ms + round_trip_ms) + (2 * hop_count + 1) * round_trip_ms
     print(f"sync_ms={sync_ms:.3f} round_trip_ms={round_trip_ms:.3f} limit_ms={limit_ms:.2f} hub={hub.domain.id}")
