@@ -17,4 +17,4 @@ A released reservation is booked again, and the retry of a confirmed one gets 40
 
 **Changed script.** The tester's script expects the import to succeed, so it now stops there. The test on nodes has the same steps and the remedy.
 
-**Tests.** `RestartEvidenceTest.importClosesNoBorderWithAwaitedNeighbour`, and `test_records_beyond_closed_border_return_through_temporary_link` in `acceptance/test_data_loss.py`.
+**Tests.** `RestartEvidenceTest.importClosesNoBorderWithAwaitedNeighbour`, and `test_records_beyond_closed_border_return_through_former_session` in `acceptance/test_data_loss.py`.
