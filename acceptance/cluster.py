@@ -86,6 +86,14 @@ class Node:
         finally:
             os.close(descriptor)
 
+    def is_stopped(self) -> bool:
+        """Returns whether every thread is stopped or has exited."""
+        try:
+            stats = [file.read_text() for file in Path(f"/proc/{self.find_pid()}/task").glob("*/stat")]
+        except OSError:
+            return False
+        return all(stat.rpartition(") ")[2][0] in "TZX" for stat in stats)
+
     def start_process(self, command: list[str] | None = None) -> None:
         with (self._cluster_directory.parent / f"{self.id}.log").open("ab") as log:
             # In the caller's process group, a paused node would get SIGHUP when that group becomes orphaned.
@@ -203,8 +211,11 @@ class Cluster:
 
 
 def signal_nodes(nodes: list[Node], signal_number: int) -> None:
+    """Waits for the effect of SIGSTOP: a node runs on until the kernel schedules the thread that takes it."""
     for node in nodes:
         node.send_signal(signal_number)
+    if signal_number == signal.SIGSTOP:
+        wait_until("the nodes have stopped", lambda: all(node.is_stopped() for node in nodes), interval_s=0.001)
 
 
 @contextmanager

@@ -22,11 +22,11 @@ def parse_time(text: str) -> int:
     return int(datetime.fromisoformat(text).timestamp())
 
 
-def wait_until(description: str, poll: Callable[[], T | None], timeout_s: float = 90) -> T:
+def wait_until(description: str, poll: Callable[[], T | None], timeout_s: float = 90, interval_s: float = 0.05) -> T:
     """Returns the first truthy result of `poll`."""
     deadline = time.monotonic() + timeout_s
     while not (result := poll()):
         if time.monotonic() > deadline:
             raise TimeoutError(f"condition not met within timeout_s={timeout_s}: {description}")
-        time.sleep(0.05)
+        time.sleep(interval_s)
     return result
