@@ -220,8 +220,8 @@ def signal_nodes(nodes: list[Node], signal_number: int) -> None:
 
 @contextmanager
 def pause_nodes(nodes: list[Node]) -> Iterator[None]:
-    signal_nodes(nodes, signal.SIGSTOP)
     try:
+        signal_nodes(nodes, signal.SIGSTOP)
         yield
     finally:
         signal_nodes(nodes, signal.SIGCONT)

@@ -62,7 +62,9 @@ class PowerLossTest(FaultTestCase):
             start_processes(self.cluster.nodes)
 
     def discard_unsynced_writes(self) -> None:
-        signal_nodes(self.cluster.nodes, SIGSTOP)
+        # signal_nodes would wait for the syncs in progress, which the power loss must interrupt.
+        for node in self.cluster.nodes:
+            node.send_signal(SIGSTOP)
         descriptor = os.open(self.mount_point, os.O_RDONLY)
         try:
             # On any other file system, the shutdown would stop the machine's own disk.

@@ -194,7 +194,7 @@ class RestoreEffectsTest(DataLossTestCase):
             "the restored origin learns of both outages of c again", lambda: self.count_events("impaired") == 2, 30
         )
 
-    def test_records_beyond_closed_border_return_through_former_session(self) -> None:
+    def test_records_beyond_closed_border_return_before_the_import(self) -> None:
         former = self.cluster.domains["d"]
         with ExitStack() as pause:
             with self.restore_afterwards("a"):
@@ -209,7 +209,11 @@ class RestoreEffectsTest(DataLossTestCase):
             self.assertEqual(response.status, 503)
             self.assertIn("ask d to add a link", response.text)
 
+        link = {"a": "a", "b": "d", "capacity_mbps": 1}
+        self.assertLess(call_operator(former, "PUT", "links/temporary", link).status, 300)
         self.wait_for_state("a", "serving")
+        self.assertEqual(call_operator(former, "DELETE", "links/temporary").status, 200)
+        descriptor = call_operator(former, "GET", "descriptor").body
         self.assertEqual(call_operator(self.origin, "PUT", "descriptors/d", descriptor).status, 200)
         self.assertEqual(self.put_until_final("late", destination="site-d").body, released.body)
 

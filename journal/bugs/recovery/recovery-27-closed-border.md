@@ -17,4 +17,7 @@ A released reservation is booked again, and the retry of a confirmed one gets 40
 
 **Changed script.** The tester's script expects the import to succeed, so it now stops there. The test on nodes has the same steps and the remedy.
 
-**Tests.** `RestartEvidenceTest.importClosesNoBorderWithAwaitedNeighbour`, and `test_records_beyond_closed_border_return_through_former_session` in `acceptance/test_data_loss.py`.
+**Tests.** `RestartEvidenceTest.importClosesNoBorderWithAwaitedNeighbour`, and `test_records_beyond_closed_border_return_before_the_import` in `acceptance/test_data_loss.py`.
+
+**Since 0.5.0** a former neighbour keeps its session for 25 hours, so its records return without the temporary link, and could do so before the test's import. The test now pauses it until the 503.
+It still adds the link, but no test shows a case in which only that link returns the records.
