@@ -102,7 +102,6 @@ class RollbackTest(DataLossTestCase):
             self.assertEqual(self.put_until_final(f"refused-{index}", mbps=200_000).status, 409)
         last_seq = read_events(self.origin, "jelvane")[-1]["seq"]
         self.assertEqual(call_operator(self.origin, "DELETE", "tokens/stolen").status, 200)
-        # The position leaves in the turn that answers the revocation, which this read follows.
         self.assertEqual(self.get_recovery("a")["state"], "serving")
         with self.stop_domains("b"):
             self.roll_origin_back()

@@ -73,7 +73,6 @@ class LostConfigurationTest(test_data_loss.DataLossTestCase):
             self.assert_token_unusable(token)
         self.assertEqual(call_operator(self.origin, "POST", "resume", {}).status, 200)
         self.assertEqual(call_operator(self.origin, "DELETE", "tokens/stolen").status, 200)
-        # The position leaves in the turn that answers the revocation, which this read follows.
         self.assertEqual(self.get_recovery("a")["state"], "serving")
 
         self.roll_origin_back()

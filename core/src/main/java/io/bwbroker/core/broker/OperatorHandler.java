@@ -13,6 +13,7 @@ import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.core.state.StoreReader;
+import io.bwbroker.core.witness.WitnessReplicator;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Document;
 import io.bwbroker.proto.DomainConfig;
@@ -28,7 +29,8 @@ record OperatorHandler(
         BrokerEnvironment environment,
         ConfigChanges configChanges,
         StoreReader reader,
-        RelayedOutages relayedOutages) {
+        RelayedOutages relayedOutages,
+        WitnessReplicator witnesses) {
 
     void changeConfig(String actor, ConfigChange change, PendingCall<DomainConfig> call) {
         String neighbourId = findDisconnectedDomain(change);
@@ -80,6 +82,7 @@ record OperatorHandler(
     private void appendChange(String actor, ConfigChange change, PendingCall<DomainConfig> call) {
         PendingEntry entry = configChanges.append(actor, change);
         DomainConfig changed = state.getConfig().getMessage();
-        entry.runWhenDurable(() -> call.succeed(changed));
+        // Only a stored position reveals the loss of `change`, which may revoke a token.
+        entry.runWhenDurable(() -> witnesses.runWhenPositionStored(() -> call.succeed(changed)));
     }
 }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.RecoveryReport;
+import io.bwbroker.core.model.names.Tokens;
+import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.Credential;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.check.CheckedFederation;
@@ -89,6 +92,35 @@ class WitnessRestartTest {
 
         hub.dropDepositsAndPositionsTo(List.of());
         assertThat(hub.base.await(call).getValue().getPhase()).isEqualTo(Reservation.Phase.CONFIRMED);
+    }
+
+    /** The first position after the revocation is lost, and the hub crashes as soon as it has answered. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 4})
+    void rollbackOfAnAnsweredRevocationIsDetected(int neighbourCount) {
+        WitnessScenario hub = new WitnessScenario(neighbourCount);
+        hub.base.changeConfig(
+                HUB,
+                ConfigChange.newBuilder()
+                        .setAddCredential(Credential.newBuilder()
+                                .setId("stolen")
+                                .setCustomer("jelvane")
+                                .setTokenSha256(Tokens.hashToken("stolen"))));
+        hub.base.runForMs(2_000);
+        Snapshot snapshot = hub.base.createSnapshot(HUB);
+        long lossEndMs = hub.getTimeMs() + 200;
+        hub.base
+                .federation
+                .getNetwork()
+                .setBorderInterceptor(envelope -> hub.getTimeMs() < lossEndMs
+                        && envelope.parseBorderMessage().hasSignedPosition());
+
+        hub.base.changeConfig(HUB, ConfigChange.newBuilder().setRevokeCredential("stolen"));
+        hub.base.rollBack(HUB, snapshot);
+        hub.base.start(HUB);
+        hub.base.runForMs(5_000);
+
+        assertThat(hub.base.getRecovery(HUB).configLost()).isTrue();
     }
 
     /** The only witness may have stored the return of the other neighbour. */
