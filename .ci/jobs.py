@@ -72,9 +72,9 @@ def read_lines(command: list[str]) -> list[str]:
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.splitlines()
 
 
-def read_pom_value(path: str) -> str:
-    """`path` is relative to the root element of the parent POM."""
-    return ElementTree.parse("pom.xml").findtext(path, "", {"": "http://maven.apache.org/POM/4.0.0"})
+def read_jvm_flags(pom_file: str, property_name: str) -> list[str]:
+    namespaces = {"": "http://maven.apache.org/POM/4.0.0"}
+    return ElementTree.parse(pom_file).findtext(f"properties/{property_name}", "", namespaces).split()
 
 
 def read_class_path(module: str) -> str:
@@ -85,7 +85,7 @@ def read_class_path(module: str) -> str:
 def create_junit_command(module: str, selectors: list[str], jvm_flags: list[str]) -> list[str]:
     """Runs JUnit without Maven, of which only one instance can work in a tree. It must run in `module`."""
     return [
-        *(JAVA, "-ea", *read_pom_value("properties/test.jvmFlags").split(), *jvm_flags),
+        *(JAVA, "-ea", *read_jvm_flags("pom.xml", "test.jvmFlags"), *jvm_flags),
         *(f"-Djava.io.tmpdir={DIRECTORY_PLACEHOLDER}", "-Djunit.jupiter.tempdir.cleanup.mode.default=on_success"),
         *("-cp", read_class_path(module), "org.junit.platform.console.ConsoleLauncher", "execute", *selectors),
         *("--fail-if-no-tests", "--disable-banner", "--disable-ansi-colors", "--details=summary"),
@@ -130,8 +130,9 @@ def list_simulation_jobs() -> Iterator[Job]:
         selectors["other"] = classes
     for part, part_selectors in selectors.items():
         # Only the package random has long runs, for which more threads pay off.
-        thread_count = CORE_COUNT if part == "random" else min(CORE_COUNT, 8)
-        flags = ["-XX:+UseParallelGC", "-XX:ParallelGCThreads=8", "-XX:InitialRAMPercentage=4"]
+        thread_count = min(CORE_COUNT, 16 if part == "random" else 4)
+        flags = read_jvm_flags("simulation/pom.xml", "simulation.jvmFlags")
+        flags += ["-XX:ParallelGCThreads=4", "-XX:InitialRAMPercentage=4"]
         flags.append(f"-Djunit.jupiter.execution.parallel.config.fixed.parallelism={thread_count}")
         yield Job(
             f"simulation/{part}",
