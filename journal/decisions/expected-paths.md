@@ -12,7 +12,9 @@
 
 The feeds of a match are quoted alone, so their fixed routes can lack the capacity for all, where the origin would have spread them. After such a refusal the console's next quote says that routes may differ, and fixes none.
 
-Refund terms are not a precondition at the origin, which would need a further check in every offer. The console quotes the fixed routes again just before the purchase and compares the terms.
-A carrier that changes its tiers between those two calls goes unnoticed.
+At first the console only quoted the fixed routes again just before the purchase, and compared the terms. A carrier that changed its tiers between those two calls went unnoticed, and so did any change before a repeated call.
+A precondition seemed to need a check in every carrier's offer, which was wrong: the votes already bring the tiers to the origin. It compares their digest with `expected_terms_digest` where it applies the price limit,
+so a new leader and a recovery reach the same verdict, and no other carrier needs an upgrade. The tiers themselves would have been up to 64 lists in each stored request.
+The console still quotes a new feed first, because a refusal uses up its ID.
 
 `ExpectedPathTest` and `ConsoleFiguresIT` have the cases.

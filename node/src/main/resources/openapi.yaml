@@ -1289,6 +1289,7 @@ components:
         max_price_micros: {type: integer, format: int64}
         max_cost_micros: {$ref: "#/components/schemas/MaxCost"}
         expected_path: {type: [array, "null"], items: {type: string}, description: "As path, but later changes of the feed may leave it. Not with path, extends or replaces."}
+        expected_terms_digest: {type: string, description: "The terms_digest of the quote of expected_path. Other refund terms are refused with the reason price and the rule expected_terms."}
         extends: {type: string}
         diverse_from: {type: string}
         diverse_from_path: {type: [array, "null"], items: {type: string}}
@@ -1396,6 +1397,7 @@ components:
         max_total_micros: {type: integer, format: int64, description: "Limits the sum of the totals of this revision's new reservations."}
         max_cost_micros: {$ref: "#/components/schemas/MaxCost"}
         expected_paths: {type: [array, "null"], items: {type: array, items: {type: string}}, description: "The path of each new reservation, in the order of the quote. Later changes may leave them."}
+        expected_terms_digests: {type: [array, "null"], items: {type: string}, description: "The terms_digest that each of expected_paths must have."}
         expected_changed_by: {type: string, description: "The revision gets 400 if the feed's changed_by differs."}
         expected_start: {$ref: "#/components/schemas/RequestTime", description: "The same for the feed's start."}
         expected_end: {$ref: "#/components/schemas/RequestTime", description: "The same for the feed's end."}
@@ -1431,6 +1433,7 @@ components:
         max_total_micros: {type: integer, format: int64}
         max_cost_micros: {$ref: "#/components/schemas/MaxCost"}
         expected_paths: {type: [array, "null"], items: {type: array, items: {type: string}}, description: "The path of each new reservation, in the order of the quote. Later changes may leave them."}
+        expected_terms_digests: {type: [array, "null"], items: {type: string}, description: "The terms_digest that each of expected_paths must have."}
         expected_changed_by: {type: string, description: "The revision gets 400 if the feed's changed_by differs."}
         expected_start: {$ref: "#/components/schemas/RequestTime", description: "The same for the feed's start."}
         expected_end: {$ref: "#/components/schemas/RequestTime", description: "The same for the feed's end."}
@@ -1540,6 +1543,7 @@ components:
       required: [available, source, destination, mbps, start, end, path, hops, total_micros]
       properties:
         available: {type: boolean}
+        terms_digest: {type: string, description: "If available: identifies the refund_tiers of hops."}
         reservations: {type: array, items: {$ref: "#/components/schemas/Quote"}, description: "For a revision: what it would buy, each with its role."}
         role: {$ref: "#/components/schemas/Role"}
         replaced_credit_micros: {type: integer, format: int64, description: "What the replaced reservation would be credited."}

@@ -118,8 +118,9 @@ export class Quotation {
    */
   limitMembers(fixesRoutes) {
     const recent = Date.now() - this.#timeMs < QUOTED_START_VALIDITY_MS;
-    return this.members.map(({ origin, id, request, revision, quote, max_cost_micros, terms_digest }) => {
+    return this.members.map(({ origin, id, request, revision, quote, max_cost_micros }) => {
       const fixed = fixesRoutes && quote.available;
+      const fixedParts = fixed && revision && quote.reservations.length > 0 ? quote.reservations : undefined;
       return {
         origin,
         id,
@@ -128,14 +129,14 @@ export class Quotation {
           ...request,
           max_cost_micros,
           expected_path: fixed ? quote.path : undefined,
+          expected_terms_digest: fixed ? quote.terms_digest : undefined,
         },
         revision: revision && {
           ...revision,
           max_cost_micros,
-          expected_paths:
-            fixed && quote.reservations.length > 0 ? quote.reservations.map(({ path }) => path) : undefined,
+          expected_paths: fixedParts?.map(({ path }) => path),
+          expected_terms_digests: fixedParts?.map(({ terms_digest }) => terms_digest),
         },
-        terms_digest: fixed ? terms_digest : undefined,
       };
     });
   }

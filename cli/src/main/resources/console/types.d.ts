@@ -110,6 +110,7 @@ interface Quote extends Route {
   start: string;
   end: string;
   role?: string;
+  terms_digest?: string;
   reservations: Quote[];
 }
 interface Service {
@@ -191,6 +192,7 @@ interface RevisionFields {
   expected_start?: string;
   expected_end?: string;
   expected_paths?: string[][];
+  expected_terms_digests?: (string | undefined)[];
 }
 interface RerouteOffer {
   total_micros?: Micros;
@@ -204,10 +206,8 @@ interface RefundOffer extends FeedKey {
 interface Member {
   origin: string;
   id: string;
-  request?: { start?: string; max_cost_micros?: Micros; expected_path?: string[] };
+  request?: { start?: string; max_cost_micros?: Micros; expected_path?: string[]; expected_terms_digest?: string };
   revision?: RevisionFields;
-  /** Identifies the refund terms that were shown. */
-  terms_digest?: string;
 }
 interface QuotedMember extends Member {
   quote: Quote;

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What a request would get now. A quote holds no capacity and fixes no price.
  *
  * @param replacedCreditMicros the credit for the reservation that the request replaces
+ * @param termsDigest identifies the refund tiers of {@code hops}
  * @param reservations in the quote of a revision: a quote with a {@code role} for each reservation that it would buy
  */
 public record Quote(
@@ -23,6 +24,7 @@ public record Quote(
         @Nullable Alternatives alternatives,
         @Nullable Instant end,
         @Nullable String role,
+        @Nullable String termsDigest,
         List<Quote> reservations) {
     /** The most that fits in the requested interval, and the nearest starts at which the whole request fits. */
     public record Alternatives(

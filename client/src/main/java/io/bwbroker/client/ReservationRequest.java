@@ -29,7 +29,9 @@ public record ReservationRequest(
         @Nullable Long maxCostMicros,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
-        List<String> expectedPath) {
+        List<String> expectedPath,
+
+        @Nullable String expectedTermsDigest) {
 
     /** Begins a request between two sites. It needs a {@code duration} or an {@code end}. */
     public static Builder between(String source, String destination, long mbps) {
@@ -72,7 +74,8 @@ public record ReservationRequest(
                 true,
                 reroutePercent,
                 maxCostMicros,
-                expectedPath);
+                expectedPath,
+                expectedTermsDigest);
     }
 
     /** Each setter takes null for "not set". */
@@ -87,6 +90,7 @@ public record ReservationRequest(
         private @Nullable Long maxPriceMicros;
         private @Nullable Long maxCostMicros;
         private @Nullable List<String> expectedPath;
+        private @Nullable String expectedTermsDigest;
         private @Nullable String extendedRequestId;
         private @Nullable String diverseFrom;
         private @Nullable List<String> diverseFromPath;
@@ -187,6 +191,12 @@ public record ReservationRequest(
             return this;
         }
 
+        /** Requires the refund terms of the quote with this {@link Quote#termsDigest}, whose path is the {@link #expectedPath}. */
+        public Builder expectedTermsDigest(@Nullable String digest) {
+            expectedTermsDigest = digest;
+            return this;
+        }
+
         public ReservationRequest build() {
             return new ReservationRequest(
                     source,
@@ -206,7 +216,8 @@ public record ReservationRequest(
                     null,
                     reroutePercent,
                     maxCostMicros,
-                    expectedPath);
+                    expectedPath,
+                    expectedTermsDigest);
         }
     }
 }

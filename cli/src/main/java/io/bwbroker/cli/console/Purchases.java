@@ -2,7 +2,6 @@ package io.bwbroker.cli.console;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.hash.Hashing;
 import io.bwbroker.cli.booking.ReleaseHistory;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.BrokerException;
@@ -21,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,11 +41,6 @@ record Purchases(Viewer viewer, FeedIndex index) {
         @Nullable
         Long getMaxCostMicros() {
             return quote.available() ? quote.getNetMicros() + runningMicros : null;
-        }
-
-        @JsonProperty
-        String getTermsDigest() {
-            return computeTermsDigest(quote);
         }
     }
 
@@ -75,7 +68,8 @@ record Purchases(Viewer viewer, FeedIndex index) {
             }
         }
         if (parameters.getFlag("first_call")) {
-            BrokerCalls.callEach(parameters.getObjects("members"), member -> checkTerms(client, member));
+            BrokerCalls.callEach(
+                    requestsById.entrySet(), member -> checkTerms(client, member.getKey(), member.getValue()));
         }
         if (parameters.getFlag("quote_first")) {
             requestsById.forEach((requestId, request) -> requireAvailable(client, requestId, request));
@@ -107,7 +101,7 @@ record Purchases(Viewer viewer, FeedIndex index) {
     /** Quotes a group's member alone, on its expected path and within its cost limit. */
     private static Quote quoteMember(BrokerClient client, ReservationRequest request) {
         ObjectNode body = Json.MAPPER.valueToTree(request);
-        body.remove("diverse_from");
+        body.remove(List.of("diverse_from", "expected_terms_digest"));
         Map.of("max_cost_micros", "max_price_micros", "expected_path", "path").forEach((memberField, quoteField) -> {
             if (body.has(memberField)) {
                 body.set(quoteField, body.remove(memberField));
@@ -116,27 +110,16 @@ record Purchases(Viewer viewer, FeedIndex index) {
         return client.quote(Json.MAPPER.convertValue(body, ReservationRequest.class));
     }
 
-    /** Throws if a carrier now offers {@code member} other refund terms than the page has shown. The group reports any refusal. */
-    private static boolean checkTerms(BrokerClient client, Parameters member) {
-        if (!member.hasField("terms_digest")) {
+    /** The origin checks the terms too, but its refusal would use up {@code requestId}. The group reports any other refusal. */
+    private static boolean checkTerms(BrokerClient client, String requestId, ReservationRequest request) {
+        if (request.expectedTermsDigest() == null) {
             return true;
         }
-        String id = member.getText("id");
-        Quote quote = member.hasField("revision")
-                ? client.quoteRevision(id, member.getValue("revision", FeedRevision.class))
-                : quoteMember(client, member.getValue("request", ReservationRequest.class));
-        if (quote.available() && !computeTermsDigest(quote).equals(member.getText("terms_digest"))) {
-            throw new HttpException(409, "the refund terms of " + id + " have changed. Choose Quote again");
+        Quote quote = quoteMember(client, request);
+        if (quote.available() && !request.expectedTermsDigest().equals(quote.termsDigest())) {
+            throw new HttpException(409, "the refund terms of " + requestId + " have changed. Choose Quote again");
         }
         return true;
-    }
-
-    private static String computeTermsDigest(Quote quote) {
-        String terms = Stream.concat(Stream.of(quote), quote.reservations().stream())
-                .flatMap(part -> part.hops().stream())
-                .map(hop -> hop.domain() + hop.refundTiers())
-                .collect(Collectors.joining());
-        return Hashing.farmHashFingerprint64().hashUnencodedChars(terms).toString();
     }
 
     Reservation.Outcome fetchOutcome(Parameters parameters) {

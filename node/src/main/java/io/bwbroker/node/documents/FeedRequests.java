@@ -32,6 +32,7 @@ public final class FeedRequests {
             "expected_end",
             "expected_booked_count",
             "expected_paths",
+            "expected_terms_digests",
             "release",
             "clear");
 
@@ -85,6 +86,10 @@ public final class FeedRequests {
             case "expected_paths" ->
                 field.getElements()
                         .forEach(path -> revision.addExpectedPathsBuilder().addAllLinks(path.getStrings()));
+            case "expected_terms_digests" ->
+                field.getElements()
+                        .forEach(
+                                digest -> revision.addExpectedTermsDigests(ReservationRequests.getTermsDigest(digest)));
             case "expected_end" -> revision.setExpectedEndS(field.getTimeS());
             case "max_cost_micros" -> revision.setMaxCostMicros(field.getLong());
             case "revision_id" -> revision.setRevisionId(field.getString());

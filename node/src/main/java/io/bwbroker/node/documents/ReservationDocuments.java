@@ -6,6 +6,7 @@ import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.ledger.Requests;
+import io.bwbroker.core.model.tariff.RefundTerms;
 import io.bwbroker.node.json.Json;
 import io.bwbroker.node.json.Timestamps;
 import io.bwbroker.proto.Alternatives;
@@ -13,12 +14,12 @@ import io.bwbroker.proto.Extension;
 import io.bwbroker.proto.FeedStatus;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Hop;
-import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.ReservationRequest;
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -142,6 +143,11 @@ public final class ReservationDocuments {
     public static void writeQuote(JsonGenerator json, Reservation quote) throws IOException {
         json.writeBooleanField("available", quote.getPhase() == Phase.CONFIRMED);
         writeNegotiation(json, quote);
+        if (quote.getPhase() == Phase.CONFIRMED) {
+            long digest = RefundTerms.computeDigest(
+                    quote.getHopsList().stream().map(Hop::getOffer).toList());
+            json.writeStringField("terms_digest", HexFormat.of().toHexDigits(digest));
+        }
         if (quote.hasReplacedCreditMicros()) {
             json.writeNumberField("replaced_credit_micros", quote.getReplacedCreditMicros());
         }
@@ -291,19 +297,10 @@ public final class ReservationDocuments {
             if (hop.getOffer().getCarriedMicros() > 0) {
                 json.writeNumberField("carried_micros", hop.getOffer().getCarriedMicros());
             }
-            List<RefundTier> tiers = hop.getOffer().getRefundTiersList();
-            Json.writeObjects(
-                    json,
-                    "refund_tiers",
-                    tiers.isEmpty()
-                            ? List.of(RefundTier.newBuilder()
-                                    .setRefundPercent(100)
-                                    .build())
-                            : tiers,
-                    (_, tier) -> {
-                        json.writeNumberField("min_notice_s", tier.getMinNoticeS());
-                        json.writeNumberField("refund_percent", tier.getRefundPercent());
-                    });
+            Json.writeObjects(json, "refund_tiers", RefundTerms.listTiers(hop.getOffer()), (_, tier) -> {
+                json.writeNumberField("min_notice_s", tier.getMinNoticeS());
+                json.writeNumberField("refund_percent", tier.getRefundPercent());
+            });
         }
     }
 

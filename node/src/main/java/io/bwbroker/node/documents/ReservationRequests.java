@@ -6,6 +6,7 @@ import io.bwbroker.node.json.JsonReader;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.ReservationRequest;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,7 @@ public final class ReservationRequests {
             "reroute_percent",
             "alternatives");
     private static final List<String> MEMBER_FIELDS = Stream.concat(
-                    FIELDS.stream(), Stream.of("max_cost_micros", "expected_path"))
+                    FIELDS.stream(), Stream.of("max_cost_micros", "expected_path", "expected_terms_digest"))
             .toList();
 
     /** The members by request ID and the revisions by feed ID, in the order of the body. */
@@ -59,6 +60,14 @@ public final class ReservationRequests {
 
     static int getReroutePercent(JsonReader field) {
         return (int) field.getLong(Integer.MIN_VALUE, Integer.MAX_VALUE);
+    }
+
+    static long getTermsDigest(JsonReader field) {
+        String text = field.getString();
+        if (text.length() != 2 * Long.BYTES || !text.chars().allMatch(HexFormat::isHexDigit)) {
+            throw field.createError("must be the terms_digest of a quote");
+        }
+        return HexFormat.fromHexDigitsToLong(text);
     }
 
     private static <T> Map<String, T> parseElements(
@@ -109,6 +118,7 @@ public final class ReservationRequests {
                     request.setExpectedPath(Path.newBuilder().addAllLinks(field.getStrings()));
                 }
             }
+            case "expected_terms_digest" -> request.setExpectedTermsDigest(getTermsDigest(field));
             case "extends" -> request.setExtendedRequestId(field.getString());
             case "diverse_from" -> request.setDiverseFrom(field.getString());
             case "diverse_from_path" ->

@@ -205,11 +205,13 @@ final class FeedScenario {
     }
 
     void setRateFactor(String domainId, int factor) {
+        setTerms(domainId, createTerms(factor));
+    }
+
+    void setTerms(String domainId, Terms terms) {
         awaitReply(scenario.client.changeConfig(
                         scenario.getLeader(domainId),
-                        ConfigChange.newBuilder()
-                                .setSetTerms(createTerms(factor))
-                                .build()))
+                        ConfigChange.newBuilder().setSetTerms(terms).build()))
                 .getValue();
     }
 
@@ -223,7 +225,7 @@ final class FeedScenario {
         return call;
     }
 
-    private static Terms createTerms(int rateFactor) {
+    static Terms createTerms(int rateFactor) {
         return Terms.newBuilder()
                 .setPricing(Pricing.newBuilder().setSetupFeeMicros(100).setMicrosPerGbpsHour(3_600L * rateFactor))
                 .build();

@@ -78,6 +78,7 @@ public final class Revisions {
                 .clearExpectedEndS()
                 .clearExpectedBookedCount()
                 .clearExpectedPaths()
+                .clearExpectedTermsDigests()
                 .build();
         return !fields.equals(FeedRevision.getDefaultInstance())
                 && List.of("max_price_micros", "reroute_percent").containsAll(fields.getClearedFieldsList())

@@ -104,6 +104,10 @@ public final class RequestSyntax {
         if (!CLEARABLE_FIELDS.containsAll(revision.getClearedFieldsList())) {
             throw new InvalidInputException("clear", "may name only " + String.join(", ", CLEARABLE_FIELDS));
         }
+        if (revision.getExpectedTermsDigestsCount() > 0
+                && revision.getExpectedTermsDigestsCount() != revision.getExpectedPathsCount()) {
+            throw new InvalidInputException("expected_terms_digests", "needs one element for each of expected_paths");
+        }
         if (Booleans.countTrue(revision.hasEndS(), revision.hasDurationS(), revision.hasExtendS()) > 1) {
             throw new InvalidInputException("duration_s", "at most one of duration_s, end and extend_s is allowed");
         }

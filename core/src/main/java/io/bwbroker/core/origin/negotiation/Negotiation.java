@@ -309,7 +309,7 @@ public abstract class Negotiation extends Operation {
         unreachable = null;
     }
 
-    /** Counts the route as refused, because the offers in {@code answer} exceed the price limit. */
+    /** Counts the route as refused, because the offers in {@code answer} exceed the price limit or lack the expected terms. */
     final void refusePrice(Signal answer, boolean recorded) {
         long maxPriceMicros = Requests.getPriceTerms(reservation).getMaxPriceMicros();
         // Prices are learned one route at a time, and holds for that would fill the ledgers.
@@ -317,10 +317,15 @@ public abstract class Negotiation extends Operation {
         deadline.recordProgress();
         search.addPriceRefusal(route, answer, maxPriceMicros);
         routeAround(
-                createRefusal(
-                        Refusal.Reason.PRICE,
-                        "total_micros=" + Billing.sumPrices(answer.getOffersList()) + " exceeds max_price_micros="
-                                + maxPriceMicros),
+                Offers.haveExpectedTerms(reservation, answer.getOffersList())
+                        ? createRefusal(
+                                Refusal.Reason.PRICE,
+                                "total_micros=" + Billing.sumPrices(answer.getOffersList())
+                                        + " exceeds max_price_micros=" + maxPriceMicros)
+                        : createRefusal(Refusal.Reason.PRICE, "the refund terms have changed since the quote")
+                                .toBuilder()
+                                .setRule("expected_terms")
+                                .build(),
                 recorded);
     }
 
@@ -393,7 +398,7 @@ public abstract class Negotiation extends Operation {
 
     private void onQuoteClear(OpenSignal answered, Signal answer) {
         markReachable();
-        if (!Offers.isWithinPriceLimit(reservation, answer.getOffersList())) {
+        if (!Offers.areAcceptable(reservation, answer.getOffersList())) {
             refusePrice(answer, acceptsUnrecordedRefusal());
             return;
         }

@@ -167,7 +167,7 @@ public abstract class Setup extends Negotiation implements ProbeQueue.Prober {
         if (!holdQueued) {
             recordRoundTrip(decided);
         }
-        if (!Offers.isWithinPriceLimit(reservation, offers)) {
+        if (!Offers.areAcceptable(reservation, offers)) {
             refusePrice(Signal.newBuilder().addAllOffers(offers).build(), true);
         } else {
             cancelTimer();

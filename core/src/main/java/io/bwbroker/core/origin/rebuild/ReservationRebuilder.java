@@ -45,7 +45,7 @@ public record ReservationRebuilder(
         OpenOperations operations) {
     /** {@code downstreamOffers} are those of the attempt for which this origin has sealed {@code receipt}. */
     public static boolean isWithinPriceLimit(CommitReceipt receipt, List<Offer> downstreamOffers) {
-        return Offers.isWithinPriceLimit(receipt.getReservation(), listOffers(receipt, downstreamOffers));
+        return Offers.areAcceptable(receipt.getReservation(), listOffers(receipt, downstreamOffers));
     }
 
     /** Returns whether the request of {@code local} has no outcome, and no operation that could give it one. */

@@ -91,6 +91,11 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
             setInterval(reservation, request, request.hasStartS() ? request.getStartS() : nowS);
         }
         checkSites(reservation.getSource(), reservation.getDestination());
+        if (request.hasExpectedTermsDigest()
+                && !request.hasExpectedPath()
+                && !getSiteDomain("destination", reservation.getDestination()).equals(state.getDomainId())) {
+            throw new InvalidInputException("expected_terms_digest", "needs expected_path");
+        }
         checkStart(request.hasExtendedRequestId() ? "extends" : "start", reservation.getStartS(), nowS);
         checkEnd(reservation.getEndS(), nowS);
         return reservation.build();
@@ -246,6 +251,9 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
                     .addAllPath(path.getLinksList())
                     .getRequestBuilder()
                     .setExpectedPath(path);
+            if (revision.getExpectedTermsDigestsCount() > 0) {
+                member.getRequestBuilder().setExpectedTermsDigest(revision.getExpectedTermsDigests(members.size()));
+            }
             members.add(member.build());
             ReservationRequest effective = Requests.getEffective(members.getLast());
             if (effective.hasPath() && !effective.getPath().equals(path)) {

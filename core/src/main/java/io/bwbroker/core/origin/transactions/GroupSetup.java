@@ -171,7 +171,7 @@ final class GroupSetup {
             // The hold may take another route, so no backup may be held yet.
             slots.stream().filter(other -> other.primaries.contains(slot)).forEach(backup -> backup.sequential = true);
             slot.planned = clear
-                    ? Offers.isWithinPriceLimit(reservation, answer.getOffersList())
+                    ? Offers.areAcceptable(reservation, answer.getOffersList())
                     : !Requests.getEffective(reservation).hasMaxPriceMicros();
             if (blocked && slots.stream().noneMatch(Slot::isReady)) {
                 giveWay();

@@ -336,7 +336,7 @@ public final class Transaction {
 
     private void onInheritedVote(Member member, OfferList offers) {
         LocalAttempt local = Objects.requireNonNull(member.signal).local;
-        if (Offers.isWithinPriceLimit(member.reservation, offers)) {
+        if (Offers.areAcceptable(member.reservation, offers)) {
             Reservation.Builder routed = member.reservation.toBuilder()
                     .setStartS(local.getStartS())
                     .clearPath()

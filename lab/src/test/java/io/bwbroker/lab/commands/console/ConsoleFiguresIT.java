@@ -118,6 +118,28 @@ class ConsoleFiguresIT extends ConsoleFixture {
         }
     }
 
+    /** No quote precedes the purchase of a change, so only the origin compares the terms. */
+    @Test
+    void originRefusesAChangeWhoseRefundTermsHaveChanged() throws Exception {
+        reserveFeed("tiers", createFeed());
+        openPanel("tiers");
+        openChange();
+        browser.click("[name=backup]");
+        showQuote();
+        setRefundPercent(10);
+        try {
+            browser.click("#book");
+            browser.awaitText("#booking-result", "Nothing was bought.*expected_terms: the refund terms have changed");
+            assertThat(getFeed("o", "tiers").backup()).isFalse();
+
+            assertThat(showQuote()).contains("10% (o)");
+            browser.click("#book");
+            browser.awaitText("#notice", "Confirmed");
+        } finally {
+            setRefundPercent(100);
+        }
+    }
+
     @Test
     void extendsOnlyTheRunningFeedsOfAMatch() throws Exception {
         Instant start = Instant.now().minus(10, MINUTES);
