@@ -39,9 +39,17 @@ final class Scenario {
     }
 
     Scenario(long seed, FederationSpec spec, BrokerOptions options, Set<String> impersonatedDomainIds) {
+        this(seed, spec, options, Conditions.createFaultless(1_000, 2_000), impersonatedDomainIds);
+    }
+
+    Scenario(
+            long seed,
+            FederationSpec spec,
+            BrokerOptions options,
+            Conditions conditions,
+            Set<String> impersonatedDomainIds) {
         federation = new Federation(seed, spec, options, true);
-        checked = CheckedFederation.start(
-                federation, Conditions.createFaultless(1_000, 2_000), AbstractGroup::new, impersonatedDomainIds);
+        checked = CheckedFederation.start(federation, conditions, AbstractGroup::new, impersonatedDomainIds);
         client = checked.client();
         federation.getNetwork().setInterceptor(envelope -> {
             sentSignals.add(envelope);

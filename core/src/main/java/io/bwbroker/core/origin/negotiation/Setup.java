@@ -135,10 +135,7 @@ public abstract class Setup extends Negotiation implements ProbeQueue.Prober {
                 }
             }
             case OVERLOADED -> {
-                backOff(Math.clamp(
-                        deadline.getAgeMs(negotiations.scheduler.getMonotonicMs()) / AGE_PER_PROBE_INTERVAL,
-                        MIN_OVERLOAD_BACKOFF_MS,
-                        MAX_OVERLOAD_BACKOFF_MS));
+                backOff(drawOverloadBackoffMs());
                 forgetProbe();
                 setTimer(backoffEndMs - negotiations.scheduler.getMonotonicMs(), () -> tryRoute(false));
             }
@@ -206,6 +203,18 @@ public abstract class Setup extends Negotiation implements ProbeQueue.Prober {
     protected final long getProbeIntervalMs(long nowMs) {
         return Math.clamp(
                 deadline.getAgeMs(nowMs) / AGE_PER_PROBE_INTERVAL, MIN_PROBE_INTERVAL_MS, MAX_BACKOFF_WINDOW_MS);
+    }
+
+    /**
+     * The jitter is proportional, because {@code OVERLOADED} returns much sooner than the holds that have caused it end. Requests of a similar age
+     * would otherwise meet each other's aborted holds in every retry.
+     */
+    private long drawOverloadBackoffMs() {
+        long meanMs = Math.clamp(
+                deadline.getAgeMs(negotiations.scheduler.getMonotonicMs()) / AGE_PER_PROBE_INTERVAL,
+                MIN_OVERLOAD_BACKOFF_MS,
+                MAX_OVERLOAD_BACKOFF_MS);
+        return meanMs - meanMs / 4 + negotiations.environment.getRandom().nextLong(meanMs / 2);
     }
 
     /** The window is the time that the failed attempt took, which grows with the length of the path. */
