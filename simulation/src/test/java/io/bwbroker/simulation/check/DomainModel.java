@@ -61,6 +61,7 @@ public final class DomainModel {
     private final Map<String, Reservation> reservations = new LinkedHashMap<>();
     private final Map<String, List<LedgerEntry>> charges = new LinkedHashMap<>();
     private final Map<String, List<LedgerEntry>> credits = new LinkedHashMap<>();
+    private Set<String> creditedIdsBeforeWriteOff = Set.of();
     private final Map<String, List<LedgerEntry>> adjustments = new LinkedHashMap<>();
     private final Set<String> admittedReservationIds = new HashSet<>();
     private final Set<String> refusedReservationIds = new HashSet<>();
@@ -631,6 +632,14 @@ public final class DomainModel {
 
     public List<LedgerEntry> listCredits(String reservationId) {
         return credits.getOrDefault(reservationId, List.of());
+    }
+
+    void recordWriteOff() {
+        creditedIdsBeforeWriteOff = Set.copyOf(credits.keySet());
+    }
+
+    boolean hasCreditedBeforeWriteOff(String reservationId) {
+        return creditedIdsBeforeWriteOff.contains(reservationId);
     }
 
     /** Returns each credit of {@code reservationId} with the amounts of its adjustments added, and with the billing times of the last. */

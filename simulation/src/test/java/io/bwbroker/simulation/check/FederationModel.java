@@ -52,6 +52,7 @@ public final class FederationModel implements Observer {
     /** Exempts the attempts that cross the domain from the invariants that span domains. */
     public void markWrittenOff(String id) {
         writtenOffIds.add(id);
+        domains.values().forEach(DomainModel::recordWriteOff);
     }
 
     /** The attempts that cross the domain stay exempt, but it counts as a survivor again. */

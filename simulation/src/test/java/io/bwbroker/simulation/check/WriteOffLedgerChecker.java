@@ -48,7 +48,7 @@ record WriteOffLedgerChecker(FederationModel model, String deadId) {
                         domain.getId(),
                         attempt);
             }
-            if (deadIndex > 0 && (index < deadIndex || isCreditedAlike(attemptKey, path, deadIndex))) {
+            if (deadIndex > 0 && (index < deadIndex || isCreditedAlike(attemptKey, path, deadIndex, domain, id))) {
                 Hop hop = reservation.hasRefusal() ? Hop.getDefaultInstance() : reservation.getHops(index);
                 verify(
                         sumNetMicros(domain, id, LedgerEntry::getAmountMicros)
@@ -108,12 +108,21 @@ record WriteOffLedgerChecker(FederationModel model, String deadId) {
         });
     }
 
-    /** Until the return, the two sides differ if the release has crossed the dead domain, or if each has ended a running attempt. */
-    private boolean isCreditedAlike(ByteString attemptKey, List<String> path, int deadIndex) {
+    /**
+     * Until the return, {@code domain} differs from the origin if the release has crossed the dead domain, or if each side has ended a running
+     * attempt. A failover can have lost the release in the first domain beyond, after {@code domain} has credited it.
+     */
+    private boolean isCreditedAlike(
+            ByteString attemptKey, List<String> path, int deadIndex, DomainModel domain, String reservationId) {
         AttemptRecord before = model.getDomain(path.get(deadIndex - 1)).findAttemptRecord(attemptKey);
         AttemptRecord beyond = model.getDomain(path.get(deadIndex + 1)).findAttemptRecord(attemptKey);
-        return (before != null && before.hasHold() && !ReleaseStatuses.isPresumed(before))
-                || (isWrittenOffWhole(before) && isWrittenOffWhole(beyond));
+        boolean committed = before != null && before.hasHold();
+        if (committed && !ReleaseStatuses.isPresumed(before)) {
+            return true;
+        }
+        return isWrittenOffWhole(before)
+                && isWrittenOffWhole(beyond)
+                && !(committed && domain.hasCreditedBeforeWriteOff(reservationId));
     }
 
     private boolean isWrittenOffWhole(AttemptRecord attemptRecord) {

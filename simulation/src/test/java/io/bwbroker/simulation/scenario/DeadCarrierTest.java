@@ -9,6 +9,7 @@ import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.GroupStatus;
+import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
@@ -18,6 +19,7 @@ import io.bwbroker.proto.Termination;
 import io.bwbroker.proto.WriteOffResult;
 import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.check.ClientCall;
+import io.bwbroker.simulation.check.DeadCarrierChecker;
 import io.bwbroker.simulation.federation.FederationSpec;
 import io.bwbroker.simulation.federation.Scheduler;
 import java.util.ArrayList;
@@ -66,6 +68,32 @@ class DeadCarrierTest {
 
         assertThat(scenario.getModel("z").listAllocations("d0/jelvane/old")).isEmpty();
         scenario.finishAndExpect("newer", Phase.CONFIRMED);
+    }
+
+    /** d2 relays the RELEASE before its record is durable, so d3 credits by its tiers and d2 by the write-off. */
+    @Test
+    void releaseThatOnlyTheLastDomainHasKeptConvergesAfterTheReturn() {
+        Scenario chain = new Scenario(WriteOffScenario.createSpec(), BrokerOptions.DEFAULT, Set.of());
+        ReservationRequest.Builder request = Scenario.createRequest("d0", "d3", 3_000).toBuilder()
+                .setStartS(Scheduler.EPOCH_MS / 1000 + 3_600)
+                .setPath(WriteOffScenario.CHAIN_PATH);
+        long chargeMicros = chain.reserve("feed", request).getValue().getHops(3).getChargeMicros();
+        chain.blockCommits("d2");
+        chain.release("feed");
+        IntStream.range(0, 3).forEach(chain.federation.getDomain("d1")::crash);
+        chain.crashLeader("d2");
+        chain.getGroup("d2").setCommitsBlocked(false);
+        DeadCarrierChecker checker = new DeadCarrierChecker(chain.checked, "d1");
+
+        checker.checkProgressAndWriteOff();
+        assertThat(chain.getModel("d3").listAdjustedCredits("d0/jelvane/feed"))
+                .extracting(LedgerEntry::getAmountMicros)
+                .containsExactly(0L);
+
+        checker.checkReturn();
+        assertThat(chain.getModel("d3").listAdjustedCredits("d0/jelvane/feed"))
+                .extracting(LedgerEntry::getAmountMicros)
+                .containsExactly(chargeMicros);
     }
 
     @Test
