@@ -6,18 +6,9 @@
 
 **Cause.** A configuration change was answered once it was durable. Its position was sent afterwards, once and without an acknowledgement, and the witness still had the previous one.
 
-**Fix.** The answer to a revocation waits until a write quorum of the witnesses has stored the position. As with deposits, it does not wait for a witness that is disconnected or stalled.
+**Fix.** The answer to every change waits until a write quorum of the witnesses has stored the position. As with deposits, it does not wait for a witness that is disconnected or stalled.
 
-**Test.** `WitnessRestartTest.rollbackOfAnAnsweredRevocationIsDetected`.
+**Test.** `WitnessRestartTest.rollbackOfAnAnsweredChangeIsDetected`.
 
-## What remains
-
-Commit `e1f50a42` made the answer to every change wait, which is the whole fix. The random workload changes capacities and terms, so that altered its histories, and two of the gate's seeds then failed:
-
-| Bug | Test and seed at `e1f50a42` | Failure |
-| --- | --- | --- |
-| dead-24 | `RandomSimulationTest#abstractBackendFinishesAroundADeadCarrier`, 179 | `WriteOffLedgerChecker`: the ledger of `d0` differs from `r10`, whose credits are presumed |
-| load-7 | `RandomSimulationTest#abstractBackendKeepsInvariants`, 5623 | `CheckedFederation`: `d1` has not finished `r57` |
-
-Neither was diagnosed. The wait may cause them, but more probably they are older bugs that the new histories reach. The wait was narrowed to revocations, which the workload does not make, so the gate passes again
-**without either being fixed**. That leaves witness-10. Replay both at that commit with `-Dsimulation.firstSeed=N -Dsimulation.seedCount=1`, fix them, and then let every change wait again.
+**witness-10.** The random workload changes capacities and terms, so the wait altered its histories, and two of the gate's seeds failed. For a while only revocations waited, and other changes kept the bug under this ID.
+Neither failure was caused by the wait: see [dead-24](../dead/dead-24-release-kept-by-a-later-domain.md) and [load-7](../load/load-7-retries-in-phase.md). An outage waits for its deposit instead.

@@ -82,11 +82,7 @@ record OperatorHandler(
     private void appendChange(String actor, ConfigChange change, PendingCall<DomainConfig> call) {
         PendingEntry entry = configChanges.append(actor, change);
         DomainConfig changed = state.getConfig().getMessage();
-        if (change.hasRevokeCredential()) {
-            // Only a stored position reveals the loss of the revocation. Other changes have the known issue witness-10.
-            entry.runWhenDurable(() -> witnesses.runWhenPositionStored(() -> call.succeed(changed)));
-        } else {
-            entry.runWhenDurable(() -> call.succeed(changed));
-        }
+        // Only a stored position reveals the loss of `change`, which may revoke a token.
+        entry.runWhenDurable(() -> witnesses.runWhenPositionStored(() -> call.succeed(changed)));
     }
 }

@@ -94,10 +94,10 @@ class WitnessRestartTest {
         assertThat(hub.base.await(call).getValue().getPhase()).isEqualTo(Reservation.Phase.CONFIRMED);
     }
 
-    /** The first position after the revocation is lost, and the hub crashes as soon as it has answered. */
+    /** The first position after the change is lost, and the hub crashes as soon as it has answered. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 4})
-    void rollbackOfAnAnsweredRevocationIsDetected(int neighbourCount) {
+    @CsvSource({"1, true", "2, true", "4, true", "1, false", "2, false", "4, false"})
+    void rollbackOfAnAnsweredChangeIsDetected(int neighbourCount, boolean revokes) {
         WitnessScenario hub = new WitnessScenario(neighbourCount);
         hub.base.changeConfig(
                 HUB,
@@ -115,7 +115,12 @@ class WitnessRestartTest {
                 .setBorderInterceptor(envelope -> hub.getTimeMs() < lossEndMs
                         && envelope.parseBorderMessage().hasSignedPosition());
 
-        hub.base.changeConfig(HUB, ConfigChange.newBuilder().setRevokeCredential("stolen"));
+        hub.base.changeConfig(
+                HUB,
+                revokes
+                        ? ConfigChange.newBuilder().setRevokeCredential("stolen")
+                        : ConfigChange.newBuilder()
+                                .setSetCapacity(FederationSpec.createCapacity(FederationSpec.getSource(HUB), 1)));
         hub.base.rollBack(HUB, snapshot);
         hub.base.start(HUB);
         hub.base.runForMs(5_000);
