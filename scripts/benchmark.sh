@@ -54,10 +54,14 @@ run_bench() {
   }
 }
 
+# Prints the audit's report without the promises that hold, and fails on a violation.
+audit_federation() { "$generator" audit --dir federation | grep -Ev '^  (ok|skipped) '; }
+
 # Arguments: a label, and a file with a report. Prints its first burst, and fails on a refusal, an election or a call without an answer.
 check_burst() {
   jq -r --arg name "$1" '.bursts[0] | . as $burst | .load
-    | "\($name) rate=\($burst.rate_per_s | round) goodput=\(.goodput_per_s | round) refusals=\(.refusals) errors=\(.errors)"
+    | "\($name) rate=\($burst.rate_per_s | round) goodput=\(.goodput_per_s | round) refusals=\(.refusals)"
+      + " refusal_rules=\(.refusal_rules) errors=\(.errors)"
       + " elections=\($burst.election_count) http_202=\(.retries.pending) http_429=\(.retries.overloaded)"
       + " http_503=\(.retries.unavailable) cores=\($burst.resources.node_cores * 10 | round / 10)",
       (.kinds | to_entries[] | "  \(.key | ascii_downcase) count=\(.value.call_count) refused=\(.value.refused_count)"

@@ -12,7 +12,11 @@ A replacement counts beside the old reservation until that is released. So a cus
 | Exempt replacements | A neighbour that never releases the old ones could exhaust the heap. |
 | **A reserve of an eighth, and half of it where the domain cannot verify the old reservation** | Chosen. Unverified claims cannot use up the reserve of verified ones. |
 
-Extra time and a new backup raise the count for good, so they are still refused.
+## Extra time
+
+Extra time raises the count for good, so it was at first still refused. But a match that is on air cannot wait for room, and a revision that books one reservation and releases another was refused too,
+although the count stays. Every change of a booked feed may now use a quarter of the reserve, which leaves the rest to reroutes. The origin claims that only after a refusal by a limit. A claim in every
+attempt would give each extension a context, which takes it off the flat records and enlarges its receipts.
 
 ## Does the limit fit the heap?
 

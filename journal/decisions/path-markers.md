@@ -68,3 +68,15 @@ Markers and the slow-path rule alone took the race through one slow domain from 
   Their interval cannot exceed 4 s without risking the third promise, so the run now stops at 40 ms.
 - **A neighbour's feature level can be missing on one side only,** when `charge-drift` drops its evidence. That side then swallowed markers, and the backstop of one signal a second fell behind the losses.
   A marker now proves its sender's level.
+
+## Waits without a limit
+
+- **Four minutes.** The other domains accept an arrival time for 5 minutes, so a request was refused after 4. It now aborts its attempts and takes a new time, as after a failover. We had kept the limit
+  against a neighbour that withholds markers, but that neighbour can already keep a request pending by withholding `COMMITTED`. The minute after a fault now counts from the fault, and pauses on a slow path.
+- **A hold of a minute** counted as stalled. In load seed 188 it belonged to a group whose other member waited on a slow path, and a request behind it was refused. An honest origin aborts a hold within
+  4 minutes, so only 5 are evidence.
+- **A release that leaves a remainder** was shed like a replacement. It is now recorded at once, and keeps its time for up to those 4 minutes.
+- **408.** One of 2.2 million setups at ten times the capacity got it. We did not reproduce that. A node that reads late can keep an HTTP/2 client from sending a body after its headers,
+  so a node that is shedding answers 429 instead, and the Java client repeats a 408.
+- **The carrier that hangs.** Answering a replacement once its release is a second old restores the old wait, but in 8 of 100 load seeds a 201 then left the old reservation `releasing` on a reachable path,
+  against the API's promise. Heartbeats are a second apart, so nothing tells a hung carrier from a slow one that early. We undid it.

@@ -18,7 +18,7 @@ public final class RetryRules {
 
     /** Returns whether a call with this response status is not repeated. */
     public static boolean isFinal(int status) {
-        return status != 202 && status != 429 && status < 500;
+        return status != 202 && status != 408 && status != 429 && status < 500;
     }
 
     /** Returns the silence timeout that follows an expired one, so that calls still finish on a slow network or machine. */

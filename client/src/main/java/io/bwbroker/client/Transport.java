@@ -168,7 +168,7 @@ final class Transport implements AutoCloseable {
                     }
                     return response;
                 }
-                maybeExecuted = status != 429;
+                maybeExecuted = status != 408 && status != 429;
                 retryAfterMs = parseRetryAfterMs(response);
                 lastResult = status == 202 ? "still pending" : describeProblem(response);
                 lastAnswer = lastResult;

@@ -26,6 +26,9 @@ public final class Limits {
     /** The rule of the tombstone that replaces a written-off hold. */
     public static final String WRITE_OFF_RULE = "written_off";
 
+    /** The rule of a domain's limit on live reservations, and the prefix of the rules of its shares. */
+    public static final String LIVE_LIMIT_RULE = "max_live_reservations";
+
     /** The rule with which the last domain reports an attempt of the same request that the origin has lost. */
     public static final String LOST_ATTEMPT_RULE = "lost_attempt";
 

@@ -118,8 +118,8 @@ public final class Origin implements OriginListener, Releases.Resumption {
         resumer = transactions.getResumer();
         operations = transactions.getOperations();
         PlanQuoter planQuoter = new PlanQuoter(state, feeds, resolver, flowControl, negotiations);
-        PartialReleases partialReleases = new PartialReleases(
-                log, environment, feeds, flowControl, sequences, planQuoter, releases, transactions);
+        PartialReleases partialReleases =
+                new PartialReleases(log, environment, feeds, sequences, planQuoter, releases, transactions);
         customers = new CustomerHandler(
                 state,
                 log,

@@ -48,10 +48,10 @@ record Admitter(
 
     private static final int NEIGHBOUR_SHARE_DIVISOR = 2;
 
-    private static final int REPLACEMENT_RESERVE_DIVISOR = 8;
+    private static final int RESERVE_DIVISOR = 8;
 
     /** A customer's share of it holds several of the largest groups. */
-    private static final int MIN_REPLACEMENT_RESERVE = 4 * CUSTOMER_SHARE_DIVISOR * Limits.MAX_GROUP_SIZE;
+    private static final int MIN_RESERVE = 4 * CUSTOMER_SHARE_DIVISOR * Limits.MAX_GROUP_SIZE;
 
     /** Returns false while the admission rules are being compiled. No attempt may be evaluated until then. */
     boolean areRulesReady() {
@@ -271,17 +271,20 @@ record Admitter(
     }
 
     /**
-     * A replacement counts beside the old reservation until that is released, and a reroute may need a domain that the old one did
-     * not cross. So both may exceed the limits, but not without bound: a neighbour might never release the old ones.
+     * A booked feed can still be changed at the limits, but not without bound: a neighbour might never release what it has replaced. A claim
+     * that this domain cannot verify gets only part of the reserve, and one that raises the count for good leaves room for reroutes.
      */
     private int computeLiveLimit(LocalAttempt local, boolean replacesOwnAllocation) {
         long limit = options.maxLiveReservations();
+        long reserve = Math.max(limit / RESERVE_DIVISOR, MIN_RESERVE);
         if (replacesOwnAllocation) {
-            return Ints.saturatedCast(limit + Math.max(limit / REPLACEMENT_RESERVE_DIVISOR, MIN_REPLACEMENT_RESERVE));
+            limit += reserve;
+        } else if (!local.context().getReplacedAttempt().isEmpty()) {
+            limit += reserve / 2;
+        } else if (local.context().getChangesFeed()) {
+            limit += reserve / 4;
         }
-        boolean isReplacement =
-                local.hasContext() && !local.context().getReplacedAttempt().isEmpty();
-        return Ints.saturatedCast(isReplacement ? limit + limit / REPLACEMENT_RESERVE_DIVISOR / 2 : limit);
+        return Ints.saturatedCast(limit);
     }
 
     private @Nullable Refusal checkLiveCounts(LocalAttempt local, Load load, boolean replacesOwnAllocation) {
@@ -291,16 +294,14 @@ record Admitter(
         if (counts.getPayerCount(load) >= payerLimit) {
             return createRefusal(
                             local,
-                            local.isOrigin()
-                                    ? "max_live_reservations_per_customer"
-                                    : "max_live_reservations_per_neighbour",
+                            Limits.LIVE_LIMIT_RULE + (local.isOrigin() ? "_per_customer" : "_per_neighbour"),
                             "does not admit more than " + payerLimit + " live reservations of " + local.getPayer())
                     .toBuilder()
                     .setScope(local.isOrigin() ? Refusal.Scope.DOMAIN : Refusal.Scope.UPSTREAM)
                     .build();
         }
         return counts.getTotalCount() >= domainLimit
-                ? createRefusal(local, "max_live_reservations", "does not admit more live reservations")
+                ? createRefusal(local, Limits.LIVE_LIMIT_RULE, "does not admit more live reservations")
                 : null;
     }
 

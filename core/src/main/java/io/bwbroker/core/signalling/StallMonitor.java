@@ -15,8 +15,8 @@ final class StallMonitor {
     /** Longer than the setup deadline, by which a reachable origin has resolved every hold. */
     private static final long STALL_REPORT_DELAY_MS = 5000;
 
-    /** An origin that can be reached resolves its holds, but a group keeps them until its last member is held. */
-    private static final long MAX_CONNECTED_AGE_MS = ClockGuard.MAX_SIGNAL_DELAY_S * 1000;
+    /** An origin that can be reached resolves its holds, but a group keeps them until its last member is held, or its arrival time expires. */
+    private static final long MAX_CONNECTED_AGE_MS = ClockGuard.MAX_SKEW_S * 1000;
 
     private final class Inquiry extends Outbox.AttemptEntry {
         private final Participation participation;
@@ -126,7 +126,7 @@ final class StallMonitor {
         }
     }
 
-    /** An old hold has stalled only if a session on its path is down, or after a minute on a path that is not slow. */
+    /** An old hold has stalled only if a session on its path is down, or if it outlasts every negotiation on a path that is not slow. */
     private void checkPaths(Participation participation, long ageMs, long nowMs) {
         PathMonitor monitor = outbox.getPathMonitor();
         List<String> upstream = participation.local.listUpstreamDomains();

@@ -34,6 +34,11 @@ public record Answer(LoadCall call, int status, byte[] body, long sentNanos, lon
         return parseBody().at("/refusal/reason").asText("unknown");
     }
 
+    /** Returns the empty string if the refusal names no rule. */
+    String getRefusalRule() {
+        return parseBody().at("/refusal/rule").asText("");
+    }
+
     /** Returns a missing node if the body is empty or is not JSON. */
     public JsonNode parseBody() {
         try {

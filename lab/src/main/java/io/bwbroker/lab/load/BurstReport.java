@@ -49,7 +49,12 @@ public record BurstReport(
                 load.confirmedCount(),
                 computeConfirmedPercent(),
                 load.goodputPerS());
-        printLine(output, "  refused    %d %s", load.refusedCount(), load.refusals());
+        printLine(
+                output,
+                "  refused    %d %s%s",
+                load.refusedCount(),
+                load.refusals(),
+                load.refusalRules().isEmpty() ? "" : " by the rules " + load.refusalRules());
         if (load.shedCount() > 0) {
             printLine(output, "  shed       %d, %s", load.shedCount(), formatPercentiles(load.shedLatency()));
         }

@@ -10,6 +10,8 @@ import org.HdrHistogram.AbstractHistogram;
  * @param elapsedS from the start of the run to its last answer
  * @param shedCount calls whose final answer was 429
  * @param otherCount calls other than reservations that were answered, and calls abandoned on purpose
+ * @param refusals the refused calls by reason
+ * @param refusalRules the refused calls that name a rule, by that rule
  * @param errors calls that timed out or got an unexpected status, by cause
  * @param goodputPerS confirmations and other successful calls per second of {@code elapsedS}
  * @param latency of reservation calls, timed-out ones included, shed and abandoned ones excluded
@@ -25,6 +27,7 @@ public record LoadReport(
         long shedCount,
         long otherCount,
         Map<String, Long> refusals,
+        Map<String, Long> refusalRules,
         Map<String, Long> errors,
         LoadClient.RetryCounts retries,
         double goodputPerS,

@@ -20,6 +20,7 @@ final class LoadStatistics {
     private final Histogram lagMicros = new Histogram(2);
     private final List<SecondCounts> seconds = new ArrayList<>();
     private final Map<String, Long> refusals = new TreeMap<>();
+    private final Map<String, Long> refusalRules = new TreeMap<>();
     private final Map<String, Long> errors = new TreeMap<>();
     private final Map<LoadCall.Kind, KindCounts> kinds = new EnumMap<>(LoadCall.Kind.class);
     private long sentCount;
@@ -72,6 +73,10 @@ final class LoadStatistics {
         } else if (answer.isRefused()) {
             second.refused++;
             refusals.merge(answer.getRefusalReason(), 1L, Long::sum);
+            String rule = answer.getRefusalRule();
+            if (!rule.isEmpty()) {
+                refusalRules.merge(rule, 1L, Long::sum);
+            }
         } else if (status == 429) {
             second.shed++;
             shedLatencyMicros.recordValue(micros);
@@ -111,11 +116,12 @@ final class LoadStatistics {
     synchronized String describeProgress() {
         return String.format(
                 Locale.ROOT,
-                "%3d s  sent %d  confirmed %d  refused %d  open %d  p99 %.1f ms",
+                "%3d s  sent %d  confirmed %d  refused %d%s  open %d  p99 %.1f ms",
                 (System.nanoTime() - startNanos) / 1_000_000_000,
                 sentCount,
                 sumSeconds(second -> second.confirmed),
                 sumSeconds(second -> second.refused),
+                refusals.isEmpty() ? "" : " " + refusals + " " + refusalRules,
                 countOpenCalls(),
                 latencyMicros.getValueAtPercentile(99) / 1e3);
     }
@@ -132,6 +138,7 @@ final class LoadStatistics {
                 sumSeconds(second -> second.shed),
                 otherCount,
                 new TreeMap<>(refusals),
+                new TreeMap<>(refusalRules),
                 new TreeMap<>(errors),
                 retries,
                 successCount == 0 ? 0 : successCount / elapsedS,

@@ -60,7 +60,7 @@ class LoadClientTest {
     @Test
     void repeatsCallWithSameIdUntilAnswerIsFinal() throws Exception {
         List<String> paths = new CopyOnWriteArrayList<>();
-        List<Integer> statuses = List.of(503, 429, 202, 409);
+        List<Integer> statuses = List.of(503, 429, 408, 202, 409);
         DomainEndpoint endpoint = startServer(1, (_, path) -> {
             paths.add(path);
             return createResponse(statuses.get(paths.size() - 1));
@@ -68,7 +68,7 @@ class LoadClientTest {
         LoadClient client = openClient(endpoint, POLICY);
 
         assertThat(client.sendCall(CALL).join().getRefusalReason()).isEqualTo("capacity");
-        assertThat(paths).hasSize(4).containsOnly("/v1/reservations/r1");
+        assertThat(paths).hasSize(5).containsOnly("/v1/reservations/r1");
         assertThat(history).map(Answer::status).isEqualTo(statuses);
         assertThat(client.getRetryCounts()).isEqualTo(new LoadClient.RetryCounts(1, 1, 1, 0));
     }

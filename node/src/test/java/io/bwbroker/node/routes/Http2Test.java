@@ -145,6 +145,22 @@ class Http2Test extends ThreadingFixture {
     }
 
     @Test
+    void shedsIncompleteRequestWhileOverloaded() throws Exception {
+        requestTimeoutMs = 400;
+        maxCallCount = 4;
+        startDomain(1);
+        domain.logStalled = true;
+        try (Http2Socket socket = new Http2Socket(domain, 0)) {
+            int incompleteId = socket.writeHeaders("PUT", "/v1/reservations/incomplete", CUSTOMER_TOKEN);
+            for (int index = 0; index < 2_000; index++) {
+                socket.writeRequest("PUT", "/v1/reservations/r" + index, CUSTOMER_TOKEN, BODY);
+            }
+
+            assertThat(socket.readStatus(incompleteId)).isEqualTo(429);
+        }
+    }
+
+    @Test
     void closesConnectionThatBuffersMost() throws Exception {
         maxBufferedBytes = 1 << 20;
         startDomain(1);

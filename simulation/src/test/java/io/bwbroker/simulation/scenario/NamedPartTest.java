@@ -5,10 +5,12 @@ import static io.bwbroker.simulation.scenario.FeedScenario.START_S;
 import static io.bwbroker.simulation.scenario.FeedScenario.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
@@ -54,6 +56,45 @@ class NamedPartTest {
         assertThat(RestoreTest.getFailureKind(feeds.awaitReply(feeds.scenario.release("extra"))))
                 .isEqualTo(Reply.Kind.UNAVAILABLE);
         assertThat(feeds.listLive(false)).isEqualTo(expected);
+    }
+
+    /** The refund falls from all to nothing 20 s after the call, and requests that will be refused fill the window for 100 s. */
+    @Test
+    void releaseOfMergedExtraTimeKeepsItsRefundUnderLoad() {
+        long noticeS = 86_400;
+        FeedScenario loaded = new FeedScenario(
+                1,
+                true,
+                spec -> spec.listDomainIds()
+                        .forEach(id -> spec.editTerms(id)
+                                .addRefundTiers(RefundTier.newBuilder()
+                                        .setMinNoticeS(noticeS)
+                                        .setRefundPercent(100))
+                                .addRefundTiers(RefundTier.getDefaultInstance())));
+        Scenario scenario = loaded.scenario;
+        loaded.reserve("feed", createRequest());
+        loaded.extend("extra", "feed");
+        loaded.revise(FeedRevision.newBuilder().setStartS(START_S + 1_800));
+        long mergedStartS = loaded.listLive(false).getLast().getStartS();
+        scenario.runForMs((mergedStartS - noticeS - 20 - loaded.getNowS()) * 1000);
+        long netMicros = loaded.sumLedgersMicros();
+        scenario.blockCommits("a");
+        for (int index = 0; index < BrokerOptions.DEFAULT.shedThreshold(); index++) {
+            scenario.client.reserve(
+                    scenario.getLeader("d0"),
+                    "other" + index,
+                    Scenario.createRequest("d0", "z", 1).toBuilder()
+                            .setMaxPriceMicros(1)
+                            .build());
+        }
+
+        scenario.release("extra");
+        scenario.runForMs(100_000);
+        scenario.getGroup("a").setCommitsBlocked(false);
+        scenario.runForMs(10_000);
+
+        assertThat(loaded.getFeed().getIntent().getEndS()).isEqualTo(START_S + 1_800 + 3_600);
+        assertThat(netMicros - loaded.sumLedgersMicros()).isEqualTo(3 * 1_800);
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.PathMarker;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.check.ClientCall;
@@ -15,6 +16,7 @@ import io.bwbroker.simulation.federation.SignalNetwork;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +47,35 @@ class SlowPathTest {
         scenario.runForMs(20_000);
 
         assertThat(call.getValue().getPhase()).isEqualTo(Reservation.Phase.UNDECIDED);
+        scenario.finishAndExpect("r", Reservation.Phase.CONFIRMED);
+    }
+
+    /** The other domains accept an arrival time for 5 minutes. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requestOutlastsItsArrivalTime(boolean grouped) {
+        ReservationRequest request = Scenario.createRequest("d0", "d2", 1);
+        scenario.blockCommits("d1");
+        if (grouped) {
+            scenario.client.reserveGroup(scenario.getLeader("d0"), "group", Map.of("r", request));
+        } else {
+            scenario.client.reserve(scenario.getLeader("d0"), "r", request);
+        }
+        scenario.runForMs(600_000);
+
+        scenario.finishAndExpect("r", Reservation.Phase.CONFIRMED);
+    }
+
+    @Test
+    void slowPathCausesNoRefusalAfterAFault() {
+        network.setCut("d1", "d2", true);
+        scenario.runForMs(1_000);
+        scenario.reserve("r", 1);
+        scenario.runForMs(1_000);
+        scenario.blockCommits("d2");
+        network.setCut("d1", "d2", false);
+        scenario.runForMs(100_000);
+
         scenario.finishAndExpect("r", Reservation.Phase.CONFIRMED);
     }
 

@@ -4,27 +4,36 @@ import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.PathMonitor;
 import io.bwbroker.core.state.Scheduler;
+import org.jspecify.annotations.Nullable;
 
 /** When a request or a group is refused for lack of progress. Load must only delay it. See docs/carrier/overload.md. */
 public final class Deadline {
     /** Ends a request that has met a fault, and keeps making progress around it. */
     private static final long MAX_AGE_AFTER_FAULT_MS = ClockGuard.MAX_SIGNAL_DELAY_S * 1000;
-    /** Ends any request while the other domains still accept its arrival time. */
-    private static final long MAX_AGE_MS = (ClockGuard.MAX_SKEW_S - ClockGuard.MAX_SIGNAL_DELAY_S) * 1000;
+    /** A request takes a new arrival time while the other domains still accept its old one. */
+    public static final long MAX_ARRIVAL_AGE_MS = (ClockGuard.MAX_SKEW_S - ClockGuard.MAX_SIGNAL_DELAY_S) * 1000;
 
     private final Scheduler scheduler;
     private final RecentDelays recentDelays;
     private final long startMs;
+    private final long arrivalExpiryMs;
+    private final @Nullable Runnable restartAction;
     private long progressMs;
     private long delayedUntilMs;
     private long delaySinceProgressMs;
     private boolean stalled;
     private boolean metFault;
+    /** The time of the first fault, plus the time on slow paths since. */
+    private long faultMs;
 
-    public Deadline(Scheduler scheduler, RecentDelays recentDelays) {
+    /** {@code restartAction} negotiates the request again with a new arrival time. It is null for a quote, which ends instead. */
+    public Deadline(
+            Scheduler scheduler, RecentDelays recentDelays, long arrivalAgeMs, @Nullable Runnable restartAction) {
         this.scheduler = scheduler;
         this.recentDelays = recentDelays;
         this.startMs = scheduler.getMonotonicMs();
+        this.arrivalExpiryMs = startMs + MAX_ARRIVAL_AGE_MS - arrivalAgeMs;
+        this.restartAction = restartAction;
         this.progressMs = startMs;
     }
 
@@ -46,13 +55,18 @@ public final class Deadline {
 
     /** Records evidence of a fault, such as a session that is down. */
     public void recordFault() {
-        metFault = true;
+        if (!metFault) {
+            metFault = true;
+            faultMs = scheduler.getMonotonicMs();
+        }
     }
 
     /** Records that the request waits for a path that is alive but slow. */
     public void recordDelay(long nowMs) {
         long endMs = nowMs + PathMonitor.SLOW_ROUND_TRIP_MS;
-        delaySinceProgressMs += endMs - Math.max(nowMs, delayedUntilMs);
+        long delayMs = endMs - Math.max(nowMs, delayedUntilMs);
+        delaySinceProgressMs += delayMs;
+        faultMs += delayMs;
         delayedUntilMs = endMs;
     }
 
@@ -62,7 +76,16 @@ public final class Deadline {
     }
 
     public boolean hasReachedMaxAge(long nowMs) {
-        return getAgeMs(nowMs) >= (metFault ? MAX_AGE_AFTER_FAULT_MS : MAX_AGE_MS);
+        return nowMs >= arrivalExpiryMs || (metFault && nowMs - faultMs >= MAX_AGE_AFTER_FAULT_MS);
+    }
+
+    /** Returns true if the arrival time has expired, and the request has been restarted with another deadline. */
+    public boolean restartIfArrivalExpired(long nowMs) {
+        if (restartAction == null || nowMs < arrivalExpiryMs) {
+            return false;
+        }
+        restartAction.run();
+        return true;
     }
 
     /** The time on a slow path counts only if that has turned out to be {@code unreachable}. */

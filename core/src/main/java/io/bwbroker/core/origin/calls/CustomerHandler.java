@@ -378,7 +378,7 @@ public final class CustomerHandler {
             if (!awaitRecoveredMembers(present.getCustomer(), present.getRequestId(), call, retry)
                     && !awaitOtherChange(present.getCustomer(), Reservations.getFeedId(present), call, retry)
                     && partial.listRemainders().stream().noneMatch(member -> awaitOtherChange(member, call, retry))) {
-                partial.start(call, retry, ending -> answerAfterReleases(key, ending, call));
+                partial.start(call, ending -> answerAfterReleases(key, ending, call));
             }
             return;
         }

@@ -14,9 +14,7 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.origin.attempts.Sequences;
 import io.bwbroker.core.origin.feeds.Feeds;
 import io.bwbroker.core.origin.feeds.ReleaseCredits;
-import io.bwbroker.core.origin.flow.FlowControl;
 import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
-import io.bwbroker.core.origin.flow.RequestQueue;
 import io.bwbroker.core.origin.negotiation.PlanQuoter;
 import io.bwbroker.core.origin.releases.Releases;
 import io.bwbroker.core.origin.transactions.Transaction;
@@ -42,7 +40,6 @@ public final class PartialReleases {
     private final LeaderLog log;
     private final BrokerEnvironment environment;
     private final Feeds feeds;
-    private final FlowControl flowControl;
     private final Sequences sequences;
     private final PlanQuoter planQuoter;
     private final Releases releases;
@@ -52,7 +49,6 @@ public final class PartialReleases {
             LeaderLog log,
             BrokerEnvironment environment,
             Feeds feeds,
-            FlowControl flowControl,
             Sequences sequences,
             PlanQuoter planQuoter,
             Releases releases,
@@ -60,7 +56,6 @@ public final class PartialReleases {
         this.log = log;
         this.environment = environment;
         this.feeds = feeds;
-        this.flowControl = flowControl;
         this.sequences = sequences;
         this.planQuoter = planQuoter;
         this.releases = releases;
@@ -111,8 +106,8 @@ public final class PartialReleases {
             return plan.members();
         }
 
-        /** Runs {@code retry} if it must wait for a permit. {@code onConfirmed} receives the reservations whose release has begun. No other change of the feed may be in progress. */
-        void start(PendingCall<Reservation> call, Runnable retry, Consumer<List<Reservation>> onConfirmed) {
+        /** It is recorded at once, like any release. {@code onConfirmed} receives the reservations whose release has begun. No other change of the feed may be in progress. */
+        void start(PendingCall<Reservation> call, Consumer<List<Reservation>> onConfirmed) {
             if (isWhole) {
                 feeds.appendReleaseGroup(
                         present.getCustomer(),
@@ -142,11 +137,6 @@ public final class PartialReleases {
                 onConfirmed.accept(ending);
                 return;
             }
-            RequestQueue.Permit permit = flowControl.admitSetups(
-                    call, plan.members().getFirst(), plan.members().size(), retry);
-            if (permit == null) {
-                return;
-            }
             plan.members()
                     .forEach(_ -> group.addRequestIds(sequences.createRequestId(present.getCustomer(), "revision-")));
             group.setGroupId(createGroupId())
@@ -158,7 +148,10 @@ public final class PartialReleases {
                         .setGroupId(group.getGroupId())
                         .build());
             }
-            Transaction transaction = transactions.startTransaction(group.build(), members, permit);
+            Transaction transaction = transactions.createTransaction(group.build(), members);
+            transaction.appendRequests();
+            transaction.getMembers().getFirst().addContinuation(releases.announceWait(ending));
+            transaction.queueGroupNegotiation();
             transaction
                     .getMembers()
                     .getFirst()

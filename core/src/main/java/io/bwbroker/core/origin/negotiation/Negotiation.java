@@ -13,6 +13,7 @@ import io.bwbroker.core.origin.attempts.Deadline;
 import io.bwbroker.core.origin.attempts.Offers;
 import io.bwbroker.core.origin.attempts.OpenSignal;
 import io.bwbroker.core.origin.attempts.Operation;
+import io.bwbroker.core.origin.feeds.Feeds;
 import io.bwbroker.core.origin.flow.RequestQueue;
 import io.bwbroker.core.origin.routing.RouteSearch;
 import io.bwbroker.core.signalling.ReplacementProofs;
@@ -77,6 +78,9 @@ public abstract class Negotiation extends Operation {
     private boolean allRoutesWereUnreachable;
     /** Whether no other route would be admitted, so that a refusal of {@code route} is final. */
     private boolean lastRoute;
+
+    /** Set once a change of a feed has met a limit on live reservations. An attempt without a context costs less. */
+    private boolean claimsReserve;
 
     private @Nullable AttemptRecord replacedAttemptRecord;
     private int timerGeneration;
@@ -206,7 +210,9 @@ public abstract class Negotiation extends Operation {
             // Only a quote loses its permit early: its call has been answered.
             cancel();
         } else if (hasExpired(nowMs)) {
-            refuseRequest(unreachable != null ? unreachable : createTimeoutRefusal(deadline.getAgeMs(nowMs)), true);
+            if (!deadline.restartIfArrivalExpired(nowMs)) {
+                refuseRequest(unreachable != null ? unreachable : createTimeoutRefusal(deadline.getAgeMs(nowMs)), true);
+            }
         } else if (pendingPrimary != null && ageMs >= Limits.DEADLINE_MS / 2 && !deadline.isDelayed(nowMs)) {
             // A backup that cannot be checked in time must not cost the primary.
             search.abandonProtection();
@@ -257,12 +263,14 @@ public abstract class Negotiation extends Operation {
                 .setArrivalMs(reservation.getArrivalMs())
                 .build();
         DecodedAttempt decoded = DecodedAttempt.encodeAtOrigin(attempt);
+        AttemptContext context = claimsReserve
+                ? getAttemptContext().toBuilder().setChangesFeed(true).build()
+                : getAttemptContext();
         LocalAttempt local = new LocalAttempt(
                 decoded,
                 replacedAttemptRecord == null
-                        ? getAttemptContext()
-                        : ReplacementProofs.addProofs(
-                                        getAttemptContext().toBuilder(), replacedAttemptRecord, decoded.key())
+                        ? context
+                        : ReplacementProofs.addProofs(context.toBuilder(), replacedAttemptRecord, decoded.key())
                                 .addAllDisruptions(listReplacedDisruptions())
                                 .build());
         negotiations.attempts.registerAttempt(local, this);
@@ -272,6 +280,9 @@ public abstract class Negotiation extends Operation {
     /** Routes around {@code refusal} if it can. Otherwise the request is refused, but only if the refusal is recorded. */
     final void onRefusal(Refusal refusal, boolean recorded) {
         markReachable();
+        if (claimReserve(refusal)) {
+            return;
+        }
         negotiations.fullLinks.noteRefusal(refusal);
         observeRefusal(refusal);
         if (!lastRoute) {
@@ -279,6 +290,25 @@ public abstract class Negotiation extends Operation {
             search.addRefusal(route, refusal);
         }
         routeAround(refusal, recorded);
+    }
+
+    /** Returns true if {@code refusal} does not count, because the request has a right to the reserve above that limit, and now tries it. */
+    private boolean claimReserve(Refusal refusal) {
+        if (claimsReserve
+                || replacedAttemptRecord != null
+                || !refusal.getRule().startsWith(Limits.LIVE_LIMIT_RULE)
+                || !Feeds.isChange(reservation)) {
+            return false;
+        }
+        claimsReserve = true;
+        deadline.recordProgress();
+        if (lastRoute) {
+            abandonRoute();
+            tryRoute(false);
+        } else {
+            tryNextRoute();
+        }
+        return true;
     }
 
     final void onUnreachable(Refusal refusal) {

@@ -65,8 +65,14 @@ public final class Negotiations {
         this.progressCheck = scheduler.createPeriodicCheck(this::checkProgress);
     }
 
-    public Deadline createDeadline() {
-        return new Deadline(scheduler, attempts.getRecentDelays());
+    /** {@code restartAction} cancels the negotiation, and starts one with a later time than {@code arrivalMs}. */
+    public Deadline createDeadline(long arrivalMs, Runnable restartAction) {
+        long arrivalAgeMs = Math.max(0, environment.getDomainTimeMs() - arrivalMs);
+        return new Deadline(scheduler, attempts.getRecentDelays(), arrivalAgeMs, restartAction);
+    }
+
+    Deadline createQuoteDeadline() {
+        return new Deadline(scheduler, attempts.getRecentDelays(), /* arrivalAgeMs= */ 0, /* restartAction= */ null);
     }
 
     public void startNegotiation(Negotiation negotiation) {

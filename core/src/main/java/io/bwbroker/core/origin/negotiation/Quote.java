@@ -28,7 +28,7 @@ public final class Quote extends Negotiation {
     private @Nullable QuotedLoads siblingLoads;
 
     public Quote(Negotiations negotiations, Reservation reservation, RouteSearch search, RequestQueue.Permit permit) {
-        super(negotiations, reservation, search, permit, negotiations.createDeadline());
+        super(negotiations, reservation, search, permit, negotiations.createQuoteDeadline());
     }
 
     /** Returns the alternatives of each link that has refused, if the request asks for them. */

@@ -13,6 +13,7 @@ import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.Reservation;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +82,16 @@ public final class Releases {
             release.start(releasing);
         }
         return release;
+    }
+
+    /** Tells the domains of {@code booked} that their releases wait here, until the returned action has run. */
+    public Runnable announceWait(List<Reservation> booked) {
+        List<WaitAnnouncer.WaitingPath> paths = booked.stream()
+                .map(attempts::parseAttempt)
+                .filter(local -> !local.isLast())
+                .map(local -> waitAnnouncer.addRelease(local.listDownstreamDomains()))
+                .toList();
+        return () -> paths.forEach(WaitAnnouncer.WaitingPath::removeRelease);
     }
 
     void removeRelease(ByteString reservationKey) {

@@ -259,12 +259,16 @@ final class GroupSetup {
     private long maxRoutedCount;
 
     /** A backup follows its primary, if that is among the members. */
-    GroupSetup(Transactions transactions, Transaction transaction, Group group, RequestQueue.Permit permit) {
+    GroupSetup(
+            Transactions transactions,
+            Transaction transaction,
+            Group group,
+            RequestQueue.Permit permit,
+            long arrivalMs) {
         this.transactions = transactions;
         this.transaction = transaction;
         this.permit = permit;
-        this.deadline = transactions.negotiations.createDeadline();
-        long arrivalMs = transactions.sequences.takeGroupArrivalMs();
+        this.deadline = transactions.negotiations.createDeadline(arrivalMs, transaction::restartNegotiation);
         for (Transaction.Member member : transaction.getMembers()) {
             member.reservation =
                     member.reservation.toBuilder().setArrivalMs(arrivalMs).build();

@@ -12,6 +12,7 @@ import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.origin.attempts.Deadline;
 import io.bwbroker.core.origin.attempts.HeldAttempt;
 import io.bwbroker.core.origin.attempts.Offers;
 import io.bwbroker.core.origin.attempts.OpenSignal;
@@ -127,7 +128,8 @@ public final class Transaction {
                     reservation,
                     search,
                     permit,
-                    Transaction.this.transactions.negotiations.createDeadline());
+                    Transaction.this.transactions.negotiations.createDeadline(
+                            reservation.getArrivalMs(), Transaction.this::restartNegotiation));
         }
 
         @Override
@@ -249,9 +251,7 @@ public final class Transaction {
     void negotiate(RequestQueue.Permit newPermit) {
         permit = newPermit;
         if (group != null) {
-            GroupSetup setup = new GroupSetup(transactions, this, group, newPermit);
-            abortAction = setup::cancel;
-            setup.advance();
+            negotiateGroup(newPermit, transactions.sequences.takeGroupArrivalMs());
             return;
         }
         Member member = members.getFirst();
@@ -266,6 +266,37 @@ public final class Transaction {
         negotiateSingle(newPermit, search);
     }
 
+    private void negotiateGroup(RequestQueue.Permit newPermit, long arrivalMs) {
+        permit = newPermit;
+        GroupSetup setup = new GroupSetup(transactions, this, Objects.requireNonNull(group), newPermit, arrivalMs);
+        abortAction = setup::cancel;
+        setup.advance();
+    }
+
+    /** As {@link #negotiate}, for a group that waits for its permit as a release does, and keeps its arrival time meanwhile. */
+    public void queueGroupNegotiation() {
+        long arrivalMs = transactions.sequences.takeGroupArrivalMs();
+        RequestQueue.Permit turn = transactions.flowControl.queueWork(members.getFirst().reservation);
+        abortAction = () -> turn.runWhenGranted(turn::release);
+        turn.runWhenGranted(() -> {
+            abortAction = () -> {};
+            if (transactions.environment.getDomainTimeMs() - arrivalMs < Deadline.MAX_ARRIVAL_AGE_MS) {
+                negotiateGroup(turn, arrivalMs);
+            } else {
+                negotiate(turn);
+            }
+        });
+    }
+
+    /** Ends the first phase without an outcome, and starts it again. */
+    void restartNegotiation() {
+        RequestQueue.Permit expired = Objects.requireNonNull(permit);
+        abortAction.run();
+        abortAction = () -> {};
+        renegotiate();
+        expired.release();
+    }
+
     /** As {@link #negotiate}, for the only member, whose route search the caller has created. */
     public void negotiateSingle(RequestQueue.Permit newPermit, RouteSearch search) {
         permit = newPermit;
@@ -274,7 +305,7 @@ public final class Transaction {
         transactions.negotiations.startNegotiation(setup);
     }
 
-    /** As {@link #negotiate}, for requests that an earlier leader has accepted. They get a new deadline. */
+    /** As {@link #negotiate}, for requests that are recorded. They get a new deadline. */
     void renegotiate() {
         if (transactions.resumer.deferNegotiation(this) || awaitReroute()) {
             return;

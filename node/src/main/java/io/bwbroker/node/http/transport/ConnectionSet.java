@@ -123,8 +123,11 @@ public final class ConnectionSet {
         return handler;
     }
 
+    /** An overloaded node reads late, which keeps a client from sending a body, so it sheds the request instead. */
     Response createRequestTimeout() {
-        return Response.createProblem(408, "the request was not complete after " + limits.requestTimeoutMs() + " ms");
+        return Response.createProblem(
+                retryDelay.hasShedWithin(limits.requestTimeoutMs(), readClockMs()) ? 429 : 408,
+                "the request was not complete after " + limits.requestTimeoutMs() + " ms");
     }
 
     void addBufferedBytes(long byteCount) {

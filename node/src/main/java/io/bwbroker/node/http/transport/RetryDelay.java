@@ -16,11 +16,10 @@ final class RetryDelay {
     private long windowStartMs;
     private int servedCount;
     private long peakServedPerS;
-    private double nextSlotMs;
+    private double nextSlotMs = Double.NEGATIVE_INFINITY;
 
     RetryDelay(long nowMs) {
         windowStartMs = nowMs;
-        nextSlotMs = (double) nowMs;
     }
 
     /** Counts a response other than 429. */
@@ -35,6 +34,11 @@ final class RetryDelay {
         double slotMs = 1_000.0 / (2 * Math.max(Math.max(MIN_SERVED_PER_S, servedCount), peakServedPerS));
         nextSlotMs = Math.clamp(nextSlotMs + slotMs, (double) nowMs, (double) (nowMs + MAX_DELAY_MS));
         return Math.max(1, (int) Math.ceil((nextSlotMs - nowMs) / 1_000));
+    }
+
+    /** Returns whether a request has been shed within {@code periodMs}, or is still due to return. */
+    boolean hasShedWithin(long periodMs, long nowMs) {
+        return nextSlotMs > (double) (nowMs - periodMs);
     }
 
     private void advanceWindow(long nowMs) {
