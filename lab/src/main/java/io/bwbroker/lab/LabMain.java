@@ -23,7 +23,11 @@ public final class LabMain {
     private LabMain() {}
 
     public static void main(String[] arguments) {
-        System.exit(Main.executeCommand(COMMANDS, arguments));
+        System.exit(executeCommand(arguments));
+    }
+
+    static int executeCommand(String[] arguments) {
+        return Main.executeCommand(COMMANDS, arguments);
     }
 
     /** Returns the command with the error handling of the real program, for tests that run it in their own JVM. */

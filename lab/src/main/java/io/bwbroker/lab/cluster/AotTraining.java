@@ -4,6 +4,7 @@ import io.bwbroker.cli.support.ClusterManifest.Domain;
 import io.bwbroker.cli.support.ClusterManifest.Node;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.Connection;
+import io.bwbroker.cli.support.nodes.Federation;
 import io.bwbroker.cli.support.nodes.Installation;
 import io.bwbroker.cli.support.nodes.LocalCluster;
 import io.bwbroker.cli.support.nodes.NodeJvm;
@@ -29,7 +30,7 @@ import java.util.Set;
  * Creates the JDK's AOT cache for nodes. One node of a tiny federation records the classes that it loads as leader and
  * follower, as origin, transit and destination, over HTTP/1.1 and HTTP/2. See journal/decisions/jvm-settings.md.
  */
-final class AotTraining {
+public final class AotTraining {
     /** The site {@code full} and the limit of {@code east} cause both kinds of refusal. */
     private static final String TOPOLOGY = """
             customers: [{id: training}]
@@ -78,7 +79,7 @@ final class AotTraining {
         this.recorder = domain.nodes().getFirst();
     }
 
-    /** Writes {@link Installation#getAotCacheFile} atomically, unless it exists. */
+    /** Writes the commands' cache and then {@link Installation#getAotCacheFile}, each atomically, unless the latter exists. */
     static void createCache(Installation installation) throws IOException, InterruptedException {
         Path cacheFile = installation.getAotCacheFile();
         if (Files.exists(cacheFile)) {
@@ -86,13 +87,22 @@ final class AotTraining {
         }
         Files.createDirectories(installation.getCacheDirectory());
         Path partialFile = Path.of(cacheFile + "." + ProcessHandle.current().pid());
-        try (TemporaryCluster temporary = new TemporaryCluster(TopologyFile.parse("training.yaml", TOPOLOGY))) {
+        Federation federation = parseTopology();
+        try (TemporaryCluster temporary = new TemporaryCluster(federation);
+                CommandTraining commandTraining = new CommandTraining(installation)) {
             new AotTraining(temporary.getCluster())
-                    .recordClasses(NodeJvm.createRecording(installation, partialFile), new NodeJvm(installation));
+                    .recordClasses(
+                            NodeJvm.createRecording(installation, partialFile),
+                            new NodeJvm(installation, federation.getNodeCount()));
+            commandTraining.awaitCache(STEP_TIMEOUT);
             Files.move(partialFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(partialFile);
         }
+    }
+
+    public static Federation parseTopology() {
+        return TopologyFile.parse("training.yaml", TOPOLOGY);
     }
 
     private ProcessHandle startNode(Domain nodeDomain, Node node, NodeJvm jvm) throws IOException {

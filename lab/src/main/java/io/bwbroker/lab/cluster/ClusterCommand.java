@@ -8,7 +8,6 @@ import io.bwbroker.cli.support.nodes.Installation;
 import io.bwbroker.cli.support.nodes.LocalCluster;
 import io.bwbroker.cli.support.nodes.MachineResources;
 import io.bwbroker.cli.support.nodes.NodeImage;
-import io.bwbroker.cli.support.nodes.NodeJvm;
 import io.bwbroker.cli.support.nodes.Placement;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -157,7 +156,7 @@ public final class ClusterCommand {
         }
     }
 
-    @Command(name = "train", description = "Creates the AOT cache with which nodes start faster and use less memory.")
+    @Command(name = "train", description = "Creates the AOT caches with which nodes and commands start faster.")
     static final class Train implements Callable<Integer> {
         @Override
         public Integer call() throws IOException, InterruptedException {
@@ -181,8 +180,7 @@ public final class ClusterCommand {
 
     private static void createCluster(Path directory, Federation federation, Placement placement) throws IOException {
         ClusterDirectory clusterDirectory = new ClusterDirectory(directory);
-        new ClusterInitializer(clusterDirectory, federation, placement)
-                .initializeCluster(new NodeJvm(Installation.locateCurrent()));
+        new ClusterInitializer(clusterDirectory, federation, placement).initializeCluster(Installation.locateCurrent());
         int lastPort = placement.basePort() + Placement.PORTS_PER_NODE * federation.getNodeCount() - 1;
         System.out.printf(
                 "Created %s: %d domains, %d nodes, ports %d to %d.%n",

@@ -8,7 +8,6 @@ import io.bwbroker.cli.support.nodes.ClusterDirectory;
 import io.bwbroker.cli.support.nodes.ClusterInitializer;
 import io.bwbroker.cli.support.nodes.Federation;
 import io.bwbroker.cli.support.nodes.Installation;
-import io.bwbroker.cli.support.nodes.NodeJvm;
 import io.bwbroker.cli.support.nodes.Placement;
 import io.bwbroker.cli.support.nodes.TopologyFile;
 import io.bwbroker.core.model.names.Tokens;
@@ -30,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ClusterInitializerTest {
     private static final Federation SMALL = Preset.SMALL.generateFederation();
-    private static final NodeJvm JVM = new NodeJvm(new Installation(Path.of("/opt/bwbroker")));
+    private static final Installation INSTALLATION = new Installation(Path.of("/opt/bwbroker"));
 
     @TempDir
     Path directory;
@@ -118,6 +117,6 @@ class ClusterInitializerTest {
 
     private void initializeCluster(Federation federation) throws IOException {
         new ClusterInitializer(new ClusterDirectory(directory), federation, Placement.createLocal(10_000))
-                .initializeCluster(JVM);
+                .initializeCluster(INSTALLATION);
     }
 }

@@ -39,8 +39,8 @@ class DistributionIT {
         String cacheFile = runSuccessfully(new ProcessBuilder(launcher.toString(), "cluster", "train"))
                 .strip();
         ProcessBuilder demo = new ProcessBuilder(launcher.toString(), "demo").directory(directory.toFile());
-        demo.environment().put("BWBROKER_OPTS", "-Djava.io.tmpdir=" + temporaryDirectory);
-        // With this flag, a node does not start unless it can use the cache.
+        // With AOTMode=on, a JVM does not start unless it can use its cache.
+        demo.environment().put("BWBROKER_OPTS", "-XX:AOTMode=on -Djava.io.tmpdir=" + temporaryDirectory);
         demo.environment().put("BWBROKER_NODE_OPTS", "-XX:AOTMode=on");
 
         assertThat(Path.of(cacheFile)).isNotEmptyFile();

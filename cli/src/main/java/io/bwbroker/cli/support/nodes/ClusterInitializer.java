@@ -58,7 +58,7 @@ public final class ClusterInitializer {
         this.marker = directory.path().resolve(".incomplete");
     }
 
-    public void initializeCluster(NodeJvm jvm) throws IOException {
+    public void initializeCluster(Installation installation) throws IOException {
         Files.createDirectories(directory.path());
         try (var _ = directory.acquireLock()) {
             if (directory.isInitialized()) {
@@ -68,7 +68,7 @@ public final class ClusterInitializer {
             checkNothingIsOverwritten();
             Files.writeString(marker, Files.exists(directory.getTopologyFile()) ? "" : "topology");
             try {
-                writeFiles(jvm);
+                writeFiles(new NodeJvm(installation, federation.getNodeCount()));
             } finally {
                 deletePartialOutput();
             }

@@ -35,6 +35,11 @@ public record Installation(Path home) {
         return home.resolve("lib/bwbroker-node.jar");
     }
 
+    /** Returns the jar whose manifest lists the class path of a command. */
+    public Path getCommandJar() {
+        return home.resolve("lib/bwbroker-lab.jar");
+    }
+
     public Path getNativeDirectory() {
         return home.resolve("lib/native");
     }
@@ -48,6 +53,14 @@ public record Installation(Path home) {
         String fingerprint = computeFingerprint(
                 getJavaExecutable().toString(), jar -> jar.getPath() + " " + jar.length() + " " + jar.lastModified());
         return getCacheDirectory().resolve("node-" + fingerprint + ".aot");
+    }
+
+    /** The file may not exist. {@code bin/bwbroker} derives the same name, and starts no JVM for that. */
+    public Path readCommandCacheFile() throws IOException {
+        String buildId = Files.asCharSource(home.resolve("lib/build-id").toFile(), StandardCharsets.UTF_8)
+                .read()
+                .strip();
+        return getCacheDirectory().resolve("command-" + buildId + ".aot");
     }
 
     /** The directory may not exist. Its name is the same in a copied or moved installation. */

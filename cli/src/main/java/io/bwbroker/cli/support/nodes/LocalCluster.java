@@ -63,7 +63,7 @@ public final class LocalCluster implements AutoCloseable {
         List<Domain> storedDomains = storedManifest.domains();
         int nodeCount =
                 storedDomains.stream().mapToInt(domain -> domain.nodes().size()).sum();
-        NodeJvm jvm = new NodeJvm(installation);
+        NodeJvm jvm = new NodeJvm(installation, nodeCount);
         Optional<NodeImage> image = NodeImage.select(installation, nodeCount);
         for (Domain stored : storedDomains) {
             Domain domain = new Domain(
@@ -89,7 +89,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Writes a new cluster to {@code directory} and starts nothing. */
     public static LocalCluster create(Path directory, Federation federation, Placement placement) throws IOException {
         new ClusterInitializer(new ClusterDirectory(directory), federation, placement)
-                .initializeCluster(new NodeJvm(Installation.locateCurrent()));
+                .initializeCluster(Installation.locateCurrent());
         return open(directory);
     }
 
@@ -97,7 +97,7 @@ public final class LocalCluster implements AutoCloseable {
     public static void createCarrier(Path directory, Federation federation, List<NodeConfig.Member> members)
             throws IOException {
         new ClusterInitializer(new ClusterDirectory(directory), federation, members)
-                .initializeCluster(new NodeJvm(Installation.locateCurrent()));
+                .initializeCluster(Installation.locateCurrent());
     }
 
     public ClusterDirectory getDirectory() {

@@ -41,13 +41,6 @@ public final class NodeJvm {
             // (journal/decisions/optimized-code.md).
             "-XX:TieredStopAtLevel=1",
             "-XX:ActiveProcessorCount=2",
-            // A method that the training compiled is compiled after 16 calls. Others wait for the default of 200.
-            "-XX:Tier0InvokeNotifyFreqLog=4",
-            "-XX:Tier0BackedgeNotifyFreqLog=7",
-            // The loops of executors would otherwise be interpreted for their first 60,000 tasks.
-            "-XX:Tier3BackEdgeThreshold=1000",
-            // By default a queued method is dropped after 50 ms without a call, which undoes the warm-up.
-            "-XX:TieredCompileTaskTimeout=600000",
             // The old generation costs memory as it fills, and would grow to -Xmx before its first collection.
             "-Dbwbroker.trimHeap=true",
             "-XX:-ShrinkHeapInSteps",
@@ -56,6 +49,20 @@ public final class NodeJvm {
             "-Xmn12m",
             "-XX:MaxTenuringThreshold=1",
             "-Xmx512m");
+
+    /** A large federation would saturate its machine if it compiled during its first burst. They triple the cost of a start. */
+    private static final List<String> EAGER_COMPILATION_FLAGS = List.of(
+            // A method that the training compiled is compiled after 16 calls. Others wait for the default of 200.
+            "-XX:Tier0InvokeNotifyFreqLog=4",
+            "-XX:Tier0BackedgeNotifyFreqLog=7",
+            // The loops of executors would otherwise be interpreted for their first 60,000 tasks.
+            "-XX:Tier3BackEdgeThreshold=1000",
+            // By default a queued method is dropped after 50 ms without a call, which undoes the warm-up.
+            "-XX:TieredCompileTaskTimeout=600000");
+
+    /** A small federation compiles only the methods that its own load runs, and not all that the training ran. */
+    private static final List<String> LAZY_COMPILATION_FLAGS =
+            List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTReplayTraining");
 
     private static final List<String> DEDICATED_MACHINE_FLAGS = List.of(
             "-XX:+UseG1GC",
@@ -67,9 +74,12 @@ public final class NodeJvm {
     private final Installation installation;
     private final List<String> extraFlags;
 
-    /** Uses the AOT cache of {@code installation} if it exists, and the flags in {@code BWBROKER_NODE_OPTS}. */
-    public NodeJvm(Installation installation) {
-        this(installation, listDefaultFlags(installation));
+    /**
+     * For a federation of {@code nodeCount} nodes. It uses the AOT cache of {@code installation} if that exists, and the flags in
+     * {@code BWBROKER_NODE_OPTS}.
+     */
+    public NodeJvm(Installation installation, int nodeCount) {
+        this(installation, listDefaultFlags(installation, nodeCount));
     }
 
     private NodeJvm(Installation installation, List<String> extraFlags) {
@@ -82,14 +92,14 @@ public final class NodeJvm {
      * select those that the load runs.
      */
     public static NodeJvm createRecording(Installation installation, Path cacheFile) {
-        return new NodeJvm(
-                installation,
-                List.of(
-                        "-XX:AOTCacheOutput=" + cacheFile,
-                        "-XX:Tier3LoadFeedback=1000",
-                        "-XX:Tier3InvocationThreshold=400",
-                        "-XX:Tier3MinInvocationThreshold=300",
-                        "-XX:Tier3CompileThreshold=20000"));
+        List<String> flags = new ArrayList<>(EAGER_COMPILATION_FLAGS);
+        flags.addAll(List.of(
+                "-XX:AOTCacheOutput=" + cacheFile,
+                "-XX:Tier3LoadFeedback=1000",
+                "-XX:Tier3InvocationThreshold=400",
+                "-XX:Tier3MinInvocationThreshold=300",
+                "-XX:Tier3CompileThreshold=20000"));
+        return new NodeJvm(installation, flags);
     }
 
     public NodeJvm withFlag(String flag) {
@@ -149,8 +159,9 @@ public final class NodeJvm {
         return flags;
     }
 
-    private static List<String> listDefaultFlags(Installation installation) {
-        List<String> flags = new ArrayList<>();
+    private static List<String> listDefaultFlags(Installation installation, int nodeCount) {
+        List<String> flags = new ArrayList<>(
+                nodeCount >= NodeImage.MIN_LARGE_NODE_COUNT ? EAGER_COMPILATION_FLAGS : LAZY_COMPILATION_FLAGS);
         Path cacheFile = installation.getAotCacheFile();
         if (Files.exists(cacheFile)) {
             // Relocating the cache to a random address would give every process a private copy of 20 MiB of it.
