@@ -35,6 +35,7 @@ CORE_COUNTS = {
     "power-loss/*.test_promises_hold": 8,
     "power-loss/*": 4,
     "upgrade/*": 4,
+    "training": 8,
     "*acceptance/*Fault*": 4,
     "*acceptance/test_event_followers.*": 4,
     "*acceptance/test_floods.*": 4,
@@ -97,7 +98,8 @@ def create_lab_command(*selectors: str) -> list[str]:
     target = Path("lab/target").resolve()
     (archive,) = target.glob("bwbroker-*.tar.gz")
     properties = [f"-Dbwbroker.home={target}/dist", f"-Dbwbroker.archive={archive}"]
-    return create_junit_command("lab", [*selectors, "--include-classname=.*"], properties)
+    # These tests mostly wait for other processes, so the optimizing compiler does not pay off.
+    return create_junit_command("lab", [*selectors, "--include-classname=.*"], [*properties, "-XX:TieredStopAtLevel=1"])
 
 
 def list_lint_jobs() -> Iterator[Job]:
@@ -118,6 +120,10 @@ def list_model_jobs() -> Iterator[Job]:
 
 def list_image_jobs() -> Iterator[Job]:
     yield Job("image", ["./bwbroker", "cluster", "compile"])
+
+
+def list_training_jobs() -> Iterator[Job]:
+    yield Job("training", ["./bwbroker", "cluster", "train"], find_core_count("training"))
 
 
 def list_simulation_jobs() -> Iterator[Job]:
@@ -162,7 +168,7 @@ def list_integration_jobs() -> Iterator[Job]:
         name, class_name = f"integration/{file.stem}", ".".join(file.relative_to(root).with_suffix("").parts)
         if class_name != CHAOS_CLASS:
             command = create_lab_command(f"--select-class={class_name}")
-            yield Job(name, command, find_core_count(name), working_directory="lab")
+            yield Job(name, command, find_core_count(name), working_directory="lab", prerequisites=("training",))
 
 
 def list_acceptance_jobs(
@@ -176,7 +182,7 @@ def list_acceptance_jobs(
             ["scripts/check-acceptance", "--fail-on-skip", test_name],
             find_core_count(name),
             environment or {},
-            prerequisites=prerequisites,
+            prerequisites=("training", *prerequisites),
             lock=ADDRESS_LOCKS.get(test_name.split(".")[1]),
         )
 
@@ -231,6 +237,7 @@ SOURCE_STAGES: Stages = {"lint": list_lint_jobs, "model": list_model_jobs}
 BUILT_STAGES: Stages = {
     "quick": list_quick_jobs,
     "unit": list_unit_jobs,
+    "training": list_training_jobs,
     "simulation": list_simulation_jobs,
     "mutations": list_mutation_jobs,
     "integration": list_integration_jobs,
