@@ -1,5 +1,6 @@
 """What a domain must not guess or forget after a restore, a rollback or a restart of all its nodes."""
 
+import os
 import shutil
 import time
 import unittest
@@ -8,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from signal import SIGKILL
 from threading import Event
+from unittest.mock import patch
 
 from acceptance.api import Response
 from acceptance.case import create_request_id
@@ -178,6 +180,38 @@ class SkewedSnapshotTest(DataLossTestCase):
         self.assertEqual(len(self.cluster.domains["c"].read_listing("charges")), len(confirmed))
 
 
+class ExpiredFormerSessionTest(DataLossTestCase):
+    def setUp(self) -> None:
+        # The removal of a link is dated by the domain's time, and the session ends 25 hours later by the system clock.
+        options = f"{os.environ.get('BWBROKER_NODE_OPTS', '')} -Dbwbroker.test.clockOffsetMs={-2 * DAY_S * 1000}"
+        self.enterContext(patch.dict(os.environ, BWBROKER_NODE_OPTS=options))
+        super().setUp()
+
+    def test_records_beyond_closed_border_return_only_through_temporary_link(self) -> None:
+        former = self.cluster.domains["d"]
+        with self.restore_afterwards("a"):
+            self.assertEqual(self.put_until_final("late", destination="site-d").status, 201)
+            released = self.origin.call_until_final("DELETE", "late")
+            self.assertEqual(call_operator(former, "DELETE", "links/a-d").status, 200)
+            wait_until(
+                "the session of a with d ends",
+                lambda: [row["domain"] for row in self.origin.read_listing("neighbours") if row["connected"]] == ["b"],
+            )
+        self.wait_for_state("a", "recovering")
+        # Several intervals of reconnection.
+        time.sleep(3)
+        states = {row["domain"]: row["state"] for row in self.get_recovery("a")["neighbours"]}
+        self.assertEqual(states["d"], "unheard")
+
+        link = {"a": "a", "b": "d", "capacity_mbps": 1}
+        self.assertLess(call_operator(former, "PUT", "links/temporary", link).status, 300)
+        self.wait_for_state("a", "serving")
+        self.assertEqual(call_operator(former, "DELETE", "links/temporary").status, 200)
+        descriptor = call_operator(former, "GET", "descriptor").body
+        self.assertEqual(call_operator(self.origin, "PUT", "descriptors/d", descriptor).status, 200)
+        self.assertEqual(self.put_until_final("late", destination="site-d").body, released.body)
+
+
 class RestoreEffectsTest(DataLossTestCase):
     def test_outages_survive_restores_of_owner_and_origin(self) -> None:
         self.assertEqual(self.put_until_final("feed").status, 201)
@@ -208,11 +242,7 @@ class RestoreEffectsTest(DataLossTestCase):
             self.assertEqual(response.status, 503)
             self.assertIn("ask d to add a link", response.text)
 
-        link = {"a": "a", "b": "d", "capacity_mbps": 1}
-        self.assertLess(call_operator(former, "PUT", "links/temporary", link).status, 300)
         self.wait_for_state("a", "serving")
-        self.assertEqual(call_operator(former, "DELETE", "links/temporary").status, 200)
-        descriptor = call_operator(former, "GET", "descriptor").body
         self.assertEqual(call_operator(self.origin, "PUT", "descriptors/d", descriptor).status, 200)
         self.assertEqual(self.put_until_final("late", destination="site-d").body, released.body)
 

@@ -19,5 +19,5 @@ A released reservation is booked again, and the retry of a confirmed one gets 40
 
 **Tests.** `RestartEvidenceTest.importClosesNoBorderWithAwaitedNeighbour`, and `test_records_beyond_closed_border_return_before_the_import` in `acceptance/test_data_loss.py`.
 
-**Since 0.5.0** a former neighbour keeps its session for 25 hours, so its records return without the temporary link, and could do so before the test's import. The test now pauses it until the 503.
-It still adds the link, but no test shows a case in which only that link returns the records.
+**Since 0.5.0** a former neighbour keeps its session for 25 hours, so its records return without the temporary link, and could do so before the test's import. That test now pauses it until the 503,
+and adds no link. In `ExpiredFormerSessionTest` the session has ended, and only the link returns the records.
