@@ -24,8 +24,7 @@ and one displaced a reservation that had been confirmed since. `WitnessTest.aban
 | `WitnessTest.answerWaitsForAWriteQuorumUntilItsTimeout` | A call is answered without its deposit after 2 s beside silent witnesses. `answerWaitsForOneConnectedNeighbour` required 503. | A stated limit of the guarantees. |
 | `WriteOffLedgerChecker`, `WriteOffTest`, `test_money`, the audit | The two sides of a dead carrier may differ on a release that has crossed it. The audit accepts any credit up to the charge for a presumed hop behind an omitted domain, and a partial credit of a 410 there. | [Presumed credits](../decisions/presumed-credits.md). After the return, all ledgers must now agree. |
 | `DomainModel` | A credited record may change by an upstream presumption. | The earlier figures must remain in it. |
-| `FeedChecker` | A replacement of extra time that overlaps another part of its leg may count from its reservation instead of its segment. | Without this and the next tolerance, 2 of 300 seeds of `abstractBackendKeepsFeedInvariants` fail. The one that was read, 244, is this case. |
-| `CheckedFederation` | A running feed whose reroute was refused for `capacity` may be rerouted later, without any other change. | `Rerouter` stores only the first lasting refusal, which can hide one for `price`. The tolerance also covers a reroute that is merely late, and its commit names no seed. |
+| `FeedChecker` | A replacement of extra time that overlaps another part of its leg may count from its reservation instead of its segment. | Without this and the former tolerance for late reroutes, 2 of 300 seeds of `abstractBackendKeepsFeedInvariants` fail. The one that was read, 244, is this case. |
 | `FederationModel` | The arrival of a `REFUSED` counts as progress toward the deadline, for every attempt. | The origin cannot act on it earlier. Seed 360 of `abstractBackendFinishesAroundADeadCarrier` failed that check before. |
 | The audit's `ReplacedLoads` | The holds of a revision count once with all that it replaces or releases. | That is the fix of feed-42. |
 | `test_booking` | `release` of a plain ID, and `--label`, succeed beside a silent carrier. No case reads a qualified ID meanwhile. | [Silent origins](../decisions/silent-origins.md). |
@@ -77,6 +76,13 @@ Two further reviewers, models that wrote none of them, read these and ran nothin
 | --- | --- |
 | `FederationModel` counts the arrival of a `REFUSED` as progress | The old rule was wrong for an inherited attempt, which has no deadline. |
 | `FeedChecker.checkIndirectReplacement` | The old rule was wrong, and the new one is an exact equality. |
-| `CheckedFederation.countNewlyAffordableReroutes` | The old rule was wrong. **The new one is slightly too lenient,** since it scales the setup fees with the time too. Not corrected. |
-| The test of a closed border pauses the former neighbour | As strict for the 503. **No test shows a case that needs the temporary link.** |
+| `CheckedFederation.countNewlyAffordableReroutes` | The old rule was wrong. The new one was too lenient, since it scaled the setup fees with the time too. [Corrected](#corrected-since). |
+| The test of a closed border pauses the former neighbour | As strict for the 503. No test showed a case that needs the temporary link. [Corrected](#corrected-since). |
 | `signal_nodes` waits for SIGSTOP | It would have let syncs finish before the power loss, so that test does not wait. |
+
+## Corrected since
+
+| Check | It accepted | Now |
+| --- | --- | --- |
+| `CheckedFederation`, late reroutes | First any reroute of a running feed after a refusal for `capacity`. Then any whose total, scaled with the time, exceeded its present limit. | `ReroutePrices` computes the price and the limit of 4.5 s earlier from the offers, and requires a stored refusal. It does not read that refusal's reason, so `Rerouter` still stores only the first lasting one. `LateRerouteTest` has a reroute that it must accept, and one that it must reject and the old rule accepted. |
+| The temporary link of a closed border | The records returned with or without it. | `ExpiredFormerSessionTest` requires `unheard` until the link is added. The other test adds none, so it needs the former session. |

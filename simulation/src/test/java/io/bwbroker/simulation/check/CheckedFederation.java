@@ -2,7 +2,6 @@ package io.bwbroker.simulation.check;
 
 import static com.google.common.base.Verify.verify;
 
-import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.simulation.federation.Conditions;
@@ -153,22 +152,11 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
                 actual);
     }
 
-    /**
-     * Returns how many confirmed reroutes of a running reservation would have exceeded their price limit {@link #REROUTE_OBSERVATION_MS}
-     * earlier. The stored refusals do not show that, because the first lasting one hides a later one for {@code price}.
-     */
+    /** The stored refusals do not show these reroutes, because the first lasting one hides a later one for {@code price}. */
     private long countNewlyAffordableReroutes() {
         return model.getDomains().stream()
-                .flatMap(domain -> domain.getReservations().values().stream())
-                .filter(row -> row.getRequest().getReroute()
-                        && Reservations.wasConfirmed(row)
-                        && row.getStartS() <= row.getArrivalMs() / 1000 + 1)
-                .filter(row -> {
-                    double durationMs = 1000.0 * (row.getEndS() - row.getStartS());
-                    return row.getTotalMicros() * (durationMs + REROUTE_OBSERVATION_MS) / durationMs
-                            > row.getRequest().getMaxPriceMicros();
-                })
-                .count();
+                .mapToLong(origin -> new ReroutePrices(origin).countUnaffordableEarlier(REROUTE_OBSERVATION_MS))
+                .sum();
     }
 
     private List<List<Object>> describeOrigins() {
