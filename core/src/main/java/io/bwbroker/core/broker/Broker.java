@@ -173,6 +173,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     /** Abandons everything in progress, as a failover does, because it may conflict with what the domain has lost. */
     private void restartHandlers() {
         Leadership previous = Objects.requireNonNull(leadership, "not the leader");
+        previous.log.discardDrafts();
         startHandlers(previous.log, /* verified= */ true);
         sessions.listConnected().forEach(this::onNeighbourConnected);
         previous.calls.failAll();

@@ -145,6 +145,7 @@ public final class Origin implements OriginListener, Releases.Resumption {
                 flowControl,
                 sequences,
                 planQuoter,
+                releases,
                 pendingReleases,
                 transactions,
                 operations,

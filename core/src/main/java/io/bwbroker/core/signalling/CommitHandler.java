@@ -17,6 +17,7 @@ import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,8 @@ record CommitHandler(
         CommitReceipts commitReceipts,
         ReplacedAllocations replaced,
         WrittenOffCommits writtenOff) {
+    private static final byte[] NO_EXTENSION_BYTES = {};
+
     /** {@code offers} starts with this domain's own. The price is that of the hold, whatever {@code offers} says of it. */
     void onCommit(LocalAttempt local, OfferList offers, ReceiptList receipts) {
         Participation participation = participations.find(local.getAttemptKey());
@@ -44,10 +47,12 @@ record CommitHandler(
             ReceiptList upstreamReceipts = sender.limitReceipts(local, receipts);
             appendCommit(
                     participation,
+                    environment.getDomainTimeMs(),
                     vote.getDownstreamOffers(),
                     addOwnReceipt(local, upstreamReceipts, vote::getReceipt),
                     null,
-                    false,
+                    LogRecord.getDefaultInstance(),
+                    NO_EXTENSION_BYTES,
                     partsDropped);
         }
         if (!forwardCommit(local)) {
@@ -55,24 +60,39 @@ record CommitHandler(
         }
     }
 
-    /** Appends the origin's commit. {@code offers} starts with its own. */
-    void appendDecision(Participation participation, OfferList offers, Reservation decided, boolean derivable) {
+    /** Returns an action that appends the origin's commit with a time, and has no other effect. {@code offers} starts with its own. */
+    LongConsumer prepareDecision(
+            Participation participation, OfferList offers, Reservation decided, boolean derivable) {
         LocalAttempt local = participation.local;
         OfferList downstreamOffers = offers.dropFirst();
         ReceiptList receipts = addOwnReceipt(
                 local,
                 ReceiptList.EMPTY,
                 () -> commitReceipts.createReceipt(local, participation.hold, downstreamOffers, decided));
-        appendCommit(participation, downstreamOffers, receipts, decided, derivable, /* partsDropped= */ false);
+        LogRecord extension = derivable
+                ? LogRecord.getDefaultInstance()
+                : LogRecord.newBuilder().setReservation(decided).build();
+        byte[] extensionBytes = RecordCodec.serializeExtension(extension);
+        return timeMs -> appendCommit(
+                participation,
+                timeMs,
+                downstreamOffers,
+                receipts,
+                decided,
+                extension,
+                extensionBytes,
+                /* partsDropped= */ false);
     }
 
     /** {@code decided} is null unless this domain is the origin. */
     private void appendCommit(
             Participation participation,
+            long timeMs,
             OfferList downstreamOffers,
             ReceiptList receipts,
             @Nullable Reservation decided,
-            boolean derivable,
+            LogRecord extension,
+            byte[] extensionBytes,
             boolean partsDropped) {
         if (participation.hold.getExtension().hasContext()) {
             replaced.releaseIfUntracked(participation.hold.toHold());
@@ -85,12 +105,11 @@ record CommitHandler(
         participation.lastActivityMs = environment.getMonotonicMs();
         LoggedCommit commit = RecordCodec.encodeCommit(
                 participation.hold.getSeq(),
-                environment.getDomainTimeMs(),
+                timeMs,
                 participation.downstreamOffers,
                 participation.receipts,
-                decided == null || derivable
-                        ? LogRecord.getDefaultInstance()
-                        : LogRecord.newBuilder().setReservation(decided).build());
+                extension,
+                extensionBytes);
         if (partsDropped) {
             commit = commit.withPartsDropped();
         }

@@ -30,6 +30,7 @@ import io.bwbroker.proto.Signal;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,13 +169,16 @@ public final class Participant implements NeighbourListener {
         }
     }
 
-    /** Appends the origin's decision. {@code derivable} means that {@code decided} adds only its path and prices to the request. */
-    public void decideAttempt(LocalAttempt local, List<Offer> offers, Reservation decided, boolean derivable) {
+    /** Returns an action that appends the origin's decision with a time. {@code derivable} means that {@code decided} adds only its path and prices to the request. */
+    public LongConsumer prepareDecision(
+            LocalAttempt local, List<Offer> offers, Reservation decided, boolean derivable) {
         Participation participation =
                 Objects.requireNonNull(participations.find(local.getAttemptKey()), "the origin has no hold");
-        commits.appendDecision(participation, OfferList.copyOf(offers), decided, derivable);
-
-        holds.scheduleQueueCheck();
+        LongConsumer appender = commits.prepareDecision(participation, OfferList.copyOf(offers), decided, derivable);
+        return timeMs -> {
+            appender.accept(timeMs);
+            holds.scheduleQueueCheck();
+        };
     }
 
     public void sendCommit(LocalAttempt local) {

@@ -23,8 +23,10 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.StateHeader;
 import io.bwbroker.proto.Termination;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -62,9 +64,14 @@ public final class LeaderLog {
     private final EntryEncoder encoder = new EntryEncoder();
     private final Deque<PendingEntry> unproposedEntries = new ArrayDeque<>();
     private final Deque<PendingEntry> proposedEntries = new ArrayDeque<>();
+    /** Those that are between two pages. */
+    private final List<Draft> watchedDrafts = new ArrayList<>();
+    /** The one whose step is running. */
+    private @Nullable Draft activeDraft;
+
     private Consumer<Runnable> depositBarrier = Runnable::run;
     private long backlogBytes;
-    private long recordCount;
+    private long readVersion;
     private long appendedBytes;
     private boolean atomic;
     private boolean rolledBack;
@@ -86,9 +93,9 @@ public final class LeaderLog {
         return term;
     }
 
-    /** Returns the number of records appended in this term. No row changes while it stays the same. */
-    public long getRecordCount() {
-        return recordCount;
+    /** Returns a number that stays the same only while no row changes, and no {@link Draft} starts or ends a page. */
+    public long getReadVersion() {
+        return readVersion;
     }
 
     /** Returns the size of the records appended in this term. */
@@ -101,12 +108,19 @@ public final class LeaderLog {
         return append(new LoggedRecord.Message(record, RecordCodec.encodeRecord(record)));
     }
 
+    /** Returns the entry that has {@code record}, unless a {@link Draft} stages it. */
     public PendingEntry append(LoggedRecord record) {
         PendingEntry entry = getOpenEntry();
+        if (activeDraft != null && activeDraft.isStaging()) {
+            activeDraft.stageRows(record.toLogRecord());
+            activeDraft.stageAction(() -> append(record));
+            readVersion++;
+            return entry;
+        }
         encoder.addRecord(record.getRecord());
         entry.addSize(record.getRecord().size());
         backlogBytes += record.getRecord().size();
-        recordCount++;
+        readVersion++;
         appendedBytes += record.getRecord().size();
         newAttempt = null;
         state.applyRecord(record, entry);
@@ -123,7 +137,7 @@ public final class LeaderLog {
             if (entry != null) {
                 closeEntry(entry);
             }
-            entry = new PendingEntry(pendingRows, attemptRecords, clockMs.getAsLong());
+            entry = new PendingEntry(pendingRows, watchedDrafts, attemptRecords, clockMs.getAsLong());
             StateHeader header = state.getHeader();
             entry.onRollback(() -> state.resetHeader(header));
             unproposedEntries.add(entry);
@@ -142,6 +156,37 @@ public final class LeaderLog {
             atomic = wasAtomic;
         }
         return entry;
+    }
+
+    /** Runs {@code action} at once, or when the {@link Draft} that stages the records publishes them. */
+    public void runWhenAppended(Runnable action) {
+        if (activeDraft != null && activeDraft.isStaging()) {
+            activeDraft.stageAction(action);
+        } else {
+            action.run();
+        }
+    }
+
+    /** Forgets the drafts of a {@link Scheduler} that runs no longer. */
+    public void discardDrafts() {
+        watchedDrafts.clear();
+    }
+
+    /** Returns the draft that was active before. */
+    @Nullable
+    Draft setActiveDraft(@Nullable Draft draft) {
+        Draft previous = activeDraft;
+        activeDraft = draft;
+        readVersion++;
+        return previous;
+    }
+
+    void watchDraft(Draft draft) {
+        watchedDrafts.add(draft);
+    }
+
+    void unwatchDraft(Draft draft) {
+        watchedDrafts.remove(draft);
     }
 
     /** Logs the chunks of {@code deposit}, so that a replica needs no rule to derive them. */
@@ -209,6 +254,9 @@ public final class LeaderLog {
     }
 
     public @Nullable Reservation findReservation(ByteString reservationKey) {
+        if (activeDraft != null && activeDraft.readRow(reservationKey) instanceof Reservation staged) {
+            return staged;
+        }
         Reservation open = state.findOpenReservation(reservationKey);
         return open != null ? open : find(reservationKey, Reservation.parser());
     }
@@ -322,7 +370,8 @@ public final class LeaderLog {
     }
 
     private @Nullable MessageLite findInMemory(ByteString key) {
-        MessageLite row = pendingRows.get(key);
+        MessageLite staged = activeDraft == null ? null : activeDraft.readRow(key);
+        MessageLite row = staged != null ? staged : pendingRows.get(key);
         return row != null ? row : cache.findRow(key);
     }
 }

@@ -23,6 +23,7 @@ public final class PendingEntry implements Transaction {
     private record Write(ByteString key, @Nullable MessageLite value, Kind kind, boolean visible) {}
 
     private final Map<ByteString, MessageLite> pendingRows;
+    private final List<Draft> watchedDrafts;
     private final AttemptRecordFinder attemptRecords;
     private final long timeMs;
 
@@ -40,7 +41,12 @@ public final class PendingEntry implements Transaction {
     private boolean decidesLocalMember;
 
     /** {@code pendingRows} makes the rows that handlers look up readable until they reach the store. */
-    PendingEntry(Map<ByteString, MessageLite> pendingRows, AttemptRecordFinder attemptRecords, long timeMs) {
+    PendingEntry(
+            Map<ByteString, MessageLite> pendingRows,
+            List<Draft> watchedDrafts,
+            AttemptRecordFinder attemptRecords,
+            long timeMs) {
+        this.watchedDrafts = watchedDrafts;
         this.attemptRecords = attemptRecords;
         this.pendingRows = pendingRows;
         this.timeMs = timeMs;
@@ -91,13 +97,13 @@ public final class PendingEntry implements Transaction {
     @Override
     public void put(ByteString key, MessageLite value) {
         writes.add(new Write(key, value, Kind.PUT, true));
-        pendingRows.put(key, value);
+        putPendingRow(key, value);
     }
 
     @Override
     public void putFinal(ByteString key, MessageLite value) {
         writes.add(new Write(key, value, Kind.PUT_FINAL, true));
-        pendingRows.put(key, value);
+        putPendingRow(key, value);
     }
 
     @Override
@@ -135,6 +141,13 @@ public final class PendingEntry implements Transaction {
         byte[] logEntry = Objects.requireNonNull(serialized, "the entry is open or has been proposed");
         serialized = null;
         return logEntry;
+    }
+
+    private void putPendingRow(ByteString key, MessageLite value) {
+        pendingRows.put(key, value);
+        for (int i = 0; i < watchedDrafts.size(); i++) {
+            watchedDrafts.get(i).onRowWritten(key);
+        }
     }
 
     private void writeRow(Write write, KeyValueStore store, RowCache cache) {

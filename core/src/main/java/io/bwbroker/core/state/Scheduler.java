@@ -2,11 +2,15 @@ package io.bwbroker.core.state;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
-/** The timers, the follow-up tasks and the outbox of one term of leadership. */
+/** The timers, the follow-up tasks, the jobs and the outbox of one term of leadership. */
 public final class Scheduler {
     private record Timer(long dueMs, long sequence, Runnable action) implements Comparable<Timer> {
         @Override
@@ -48,6 +52,7 @@ public final class Scheduler {
     private final LongSupplier monotonicClockMs;
     private final PriorityQueue<Timer> timers = new PriorityQueue<>();
     private final Deque<Runnable> tasks = new ArrayDeque<>();
+    private final SequencedMap<Object, Queue<Job>> jobsByOwner = new LinkedHashMap<>();
     private final Outbox outbox = new Outbox(this);
     private long timerCount;
 
@@ -83,18 +88,45 @@ public final class Scheduler {
         }
     }
 
-    /** Returns the milliseconds until the next timer is due, or {@code Long.MAX_VALUE}. */
+    /** Returns the milliseconds until the next timer or page is due, or {@code Long.MAX_VALUE}. */
     public long getTimerDelayMs() {
+        if (!jobsByOwner.isEmpty()) {
+            return 0;
+        }
         return timers.isEmpty() ? Long.MAX_VALUE : Math.max(0, timers.element().dueMs - getMonotonicMs());
     }
 
-    /** Runs the timers that are due, and returns {@link #getTimerDelayMs}. */
+    /** Runs one page of a job and one batch of the timers that are due, and returns {@link #getTimerDelayMs}. */
     public long runTimers() {
+        runNextPage();
         long nowMs = getMonotonicMs();
-        while (!timers.isEmpty() && timers.element().dueMs <= nowMs) {
+        while (!timers.isEmpty()
+                && timers.element().dueMs <= nowMs
+                && getMonotonicMs() - nowMs < LeaderLog.MAX_BATCH_MS) {
             timers.remove().action.run();
             runTasks();
         }
         return getTimerDelayMs();
+    }
+
+    void addJob(Job job) {
+        jobsByOwner.computeIfAbsent(job.getOwner(), _ -> new ArrayDeque<>()).add(job);
+    }
+
+    private void runNextPage() {
+        Map.Entry<Object, Queue<Job>> first = jobsByOwner.firstEntry();
+        if (first == null) {
+            return;
+        }
+        Queue<Job> jobs = first.getValue();
+        if (!jobs.element().resume()) {
+            jobs.remove();
+        }
+        if (jobs.isEmpty()) {
+            jobsByOwner.remove(first.getKey());
+        } else {
+            jobsByOwner.putLast(first.getKey(), jobs);
+        }
+        runTasks();
     }
 }

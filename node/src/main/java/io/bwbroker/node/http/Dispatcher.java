@@ -15,6 +15,7 @@ import io.bwbroker.proto.Credential;
 import io.bwbroker.proto.DomainConfig;
 import io.netty.util.AsciiString;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -33,6 +34,9 @@ public final class Dispatcher implements ConnectionSet.Handler {
 
     /** Covers the failures that no change of this node's status follows, such as a refused connection. */
     private static final long RETRY_INTERVAL_MS = 40;
+
+    /** A new leader can find thousands of held calls. */
+    private static final long MAX_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     /** Of the stored form of the large answers that wait for a worker. */
     private static final int MAX_ENCODING_KIB = 32 << 10;
@@ -278,7 +282,17 @@ public final class Dispatcher implements ConnectionSet.Handler {
     }
 
     private void dispatchHeldCalls() {
-        for (HeldCall held : takeHeldCalls()) {
+        dispatchBatch(takeHeldCalls().iterator());
+    }
+
+    private void dispatchBatch(Iterator<HeldCall> calls) {
+        long startNanos = System.nanoTime();
+        while (calls.hasNext()) {
+            if (System.nanoTime() - startNanos >= MAX_BATCH_NANOS) {
+                threads.stateLoop().schedule(() -> dispatchBatch(calls), 0, TimeUnit.NANOSECONDS);
+                return;
+            }
+            HeldCall held = calls.next();
             Exchange exchange = held.call().getExchange();
             // A forwarded call closes when its sender has dispatched it elsewhere.
             if (exchange.isClosed()

@@ -24,6 +24,9 @@ import java.util.random.RandomGenerator;
 
 /** One process of a domain, from its start to its crash: a production {@link Broker} and its state thread. */
 public final class SimulatedNode implements StateMachine, BrokerEnvironment {
+    /** Lets other events happen between two pages of a job. */
+    private static final long PAGE_DURATION_US = 1_000;
+
     private final SimulatedDomain domain;
     private final Federation federation;
     private final Scheduler scheduler;
@@ -37,6 +40,7 @@ public final class SimulatedNode implements StateMachine, BrokerEnvironment {
     final Map<String, String> sessions = new HashMap<>();
 
     private int appliedCount;
+    private long clockReadCount;
     /** Zero unless this node believes that it leads. */
     private int leaderTerm;
 
@@ -62,8 +66,8 @@ public final class SimulatedNode implements StateMachine, BrokerEnvironment {
             pausedTasks.add(task);
         } else if (!stopped) {
             task.run();
-            broker.runTimers();
-            armTimer();
+            // Timers take no virtual time, so only a further page is due at once.
+            armTimer(broker.runTimers() == 0 ? PAGE_DURATION_US : 0);
             domain.getGroup().poll(this);
             federation.getObserver().onStepFinished(this);
         }
@@ -75,7 +79,11 @@ public final class SimulatedNode implements StateMachine, BrokerEnvironment {
 
     /** Ensures an iteration when the broker's next timer is due. */
     void armTimer() {
-        long delayUs = Math.min(broker.getTimerDelayMs(), 3_600_000) * 1000;
+        armTimer(0);
+    }
+
+    private void armTimer(long minDelayUs) {
+        long delayUs = Math.max(minDelayUs, Math.min(broker.getTimerDelayMs(), 3_600_000) * 1000);
         long dueUs = scheduler.getTimeUs() + delayUs;
         if (dueUs < timerDueUs) {
             timerDueUs = dueUs;
@@ -171,6 +179,7 @@ public final class SimulatedNode implements StateMachine, BrokerEnvironment {
 
     @Override
     public OptionalLong getMajorityTimeMs() {
+        clockReadCount++;
         return domain.isIsolated(index) ? OptionalLong.empty() : OptionalLong.of(domain.getMajorityTimeMs());
     }
 
@@ -248,6 +257,11 @@ public final class SimulatedNode implements StateMachine, BrokerEnvironment {
 
     public int getIndex() {
         return index;
+    }
+
+    /** A measure of work, because the broker reads the time of day for each reservation that it plans, holds or releases. */
+    public long getClockReadCount() {
+        return clockReadCount;
     }
 
     public int getAppliedCount() {

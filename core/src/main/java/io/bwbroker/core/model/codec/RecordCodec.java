@@ -113,7 +113,17 @@ public final class RecordCodec {
 
     public static LoggedCommit encodeCommit(
             long holdSeq, long timeMs, OfferList downstreamOffers, ReceiptList receipts, LogRecord extension) {
-        byte[] extensionBytes = serializeExtension(extension);
+        return encodeCommit(holdSeq, timeMs, downstreamOffers, receipts, extension, serializeExtension(extension));
+    }
+
+    /** {@code extensionBytes} is the result of {@link #serializeExtension} for {@code extension}. */
+    public static LoggedCommit encodeCommit(
+            long holdSeq,
+            long timeMs,
+            OfferList downstreamOffers,
+            ReceiptList receipts,
+            LogRecord extension,
+            byte[] extensionBytes) {
         byte[] record = new byte
                 [HEADER_BYTES
                         + CommitRecordEncoder.BLOCK_LENGTH
@@ -238,7 +248,7 @@ public final class RecordCodec {
         return parseMessage(parser, record.substring(end - length, end));
     }
 
-    private static byte[] serializeExtension(MessageLite extension) {
+    public static byte[] serializeExtension(MessageLite extension) {
         return extension == extension.getDefaultInstanceForType() ? new byte[0] : extension.toByteArray();
     }
 }

@@ -13,7 +13,6 @@ import io.bwbroker.core.origin.feeds.ReleaseCredits;
 import io.bwbroker.core.origin.feeds.RequestSyntax;
 import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.origin.negotiation.PlanQuoter;
-import io.bwbroker.core.origin.releases.Release;
 import io.bwbroker.core.origin.releases.Releases;
 import io.bwbroker.core.origin.requests.RequestResolver;
 import io.bwbroker.core.origin.transactions.AmountRange;
@@ -31,7 +30,6 @@ import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Reservation;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -152,22 +150,16 @@ public record FeedHandler(
                 return;
             }
             call.onTimeout(() -> call.runHandler(() -> getFeed(customer, feedId, call)));
-            List<Supplier<@Nullable Operation>> releases = feed.reservations().stream()
+            List<Supplier<@Nullable Operation>> lookups = feed.reservations().stream()
                     .filter(member -> member.getPhase() == Reservation.Phase.RELEASING)
-                    .<Supplier<@Nullable Operation>>map(member -> () -> resumeRelease(member))
+                    .<Supplier<@Nullable Operation>>map(member -> () -> releases.resumeRelease(member))
                     .toList();
-            if (releases.isEmpty()) {
+            if (lookups.isEmpty()) {
                 call.completeAfterBarrier(new Reply.Success<>(feed.toStatus()));
             } else {
-                Operation.awaitAll(releases, call, () -> call.runHandler(retry));
+                Operation.awaitAll(lookups, call, () -> call.runHandler(retry));
             }
         });
-    }
-
-    /** Returns null once {@code releasing} is released. */
-    private @Nullable Release resumeRelease(Reservation releasing) {
-        Reservation current = Objects.requireNonNull(log.findReservation(Reservations.createKey(releasing)));
-        return current.getPhase() == Reservation.Phase.RELEASING ? releases.startRelease(current) : null;
     }
 
     private Reservation previewRelease(Reservation booked) {

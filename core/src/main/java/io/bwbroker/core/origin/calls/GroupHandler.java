@@ -21,11 +21,13 @@ import io.bwbroker.core.origin.flow.RequestQueue;
 import io.bwbroker.core.origin.negotiation.PlanQuoter;
 import io.bwbroker.core.origin.releases.PendingReleases;
 import io.bwbroker.core.origin.releases.Release;
+import io.bwbroker.core.origin.releases.Releases;
 import io.bwbroker.core.origin.requests.GroupSize;
 import io.bwbroker.core.origin.requests.RequestResolver;
 import io.bwbroker.core.origin.transactions.OpenOperations;
 import io.bwbroker.core.origin.transactions.Transactions;
 import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.Draft;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.PendingBorders;
 import io.bwbroker.core.state.Scheduler;
@@ -55,6 +57,7 @@ public record GroupHandler(
         FlowControl flowControl,
         Sequences sequences,
         PlanQuoter planQuoter,
+        Releases releases,
         PendingReleases pendingReleases,
         Transactions transactions,
         OpenOperations operations,
@@ -71,6 +74,7 @@ public record GroupHandler(
                             revisions.keySet().stream(),
                             requests.values().stream()
                                     .flatMap(request -> Stream.ofNullable(RequestSyntax.findReferencedId(request))))
+                    .distinct()
                     .toList();
         }
     }
@@ -159,39 +163,67 @@ public record GroupHandler(
                 submission.group.getCustomer(),
                 requestIds,
                 call,
-                () -> customers.load(createKey(submission.group), call, () -> startOrJoin(submission, call)));
+                () -> customers.load(
+                        createKey(submission.group),
+                        call,
+                        () -> startOrJoin(submission, call, /* conflictCount= */ 0)));
     }
 
-    private void startOrJoin(Submission submission, PendingCall<GroupStatus> call) {
-        Group stored = findRepeated(submission);
-        if (stored != null) {
-            answerAfter(stored, this::findPendingOperation, call);
-            return;
-        }
-        PendingBorders borders = new PendingBorders(state, log);
-        if (!submission.revisions.isEmpty()
-                || submission.requests.values().stream()
-                        .anyMatch(request -> borders.mayReturnCommit(request.getDestination(), request.getPath()))) {
-            checkMembersRecovered(createKey(submission.group));
-        }
-        GroupSize.checkFeeds(feeds, submission.group.getCustomer(), submission.listReferencedIds());
+    private void startOrJoin(Submission submission, PendingCall<GroupStatus> call, int conflictCount) {
+        String customer = submission.group.getCustomer();
         Runnable retry = () -> loadAndStart(submission, call);
-        if (submission.listReferencedIds().stream()
-                .anyMatch(id -> customers.awaitRecoveredMembers(submission.group.getCustomer(), id, call, retry))) {
-            return;
-        }
-        GroupPlan plan = new GroupPlan(
-                state,
-                log,
-                feeds,
-                resolver,
-                sequences,
-                submission.group.toBuilder()
-                        .setDigest(computeDigest(submission))
-                        .build(),
-                submission.requests,
-                submission.revisions,
-                submission.plans);
+        Draft draft =
+                new Draft(log, scheduler, call::isOpen, conflictCount, count -> startOrJoin(submission, call, count));
+        draft.setOwner(customer);
+        draft.setErrorHandler(call::runHandler);
+        draft.addStep(() -> {
+            Group stored = findRepeated(submission);
+            if (stored != null) {
+                draft.cancel();
+                answerAfter(stored, this::findPendingOperation, call);
+            } else if (mayReturnMembers(submission)) {
+                checkMembersRecovered(createKey(submission.group));
+            }
+        });
+        List<String> referencedIds = submission.listReferencedIds();
+        GroupSize.addFeedChecks(draft, feeds, customer, referencedIds);
+        draft.addSteps(referencedIds, (String id) -> {
+            if (customers.awaitRecoveredMembers(customer, id, call, retry)) {
+                draft.cancel();
+            }
+        });
+        GroupPlan plan = new GroupPlan(state, log, feeds, resolver, sequences, submission.group, submission.plans);
+        draft.addStep(() -> plan.setDigest(computeDigest(submission)));
+        plan.addSteps(draft, submission.requests, submission.revisions);
+        List<Reservation> releasing = new ArrayList<>();
+        draft.addStep(() -> {
+            if (plan.getMembers().isEmpty()) {
+                plan.checkSize();
+                transactions.stageChanges(draft, plan.getGroup(), releasing);
+            } else {
+                transactions.stageRequests(draft, plan.getGroup(), plan.getMembers());
+                // The records have computed the sizes of the members.
+                draft.addStep(plan::checkSize);
+            }
+        });
+        draft.start(() -> publishPlan(submission, plan, draft, releasing, call));
+    }
+
+    private boolean mayReturnMembers(Submission submission) {
+        PendingBorders borders = new PendingBorders(state, log);
+        return !submission.revisions.isEmpty()
+                || submission.requests.values().stream()
+                        .anyMatch(request -> borders.mayReturnCommit(request.getDestination(), request.getPath()));
+    }
+
+    /** Discards {@code draft} if the call must wait. */
+    private void publishPlan(
+            Submission submission,
+            GroupPlan plan,
+            Draft draft,
+            List<Reservation> releasing,
+            PendingCall<GroupStatus> call) {
+        Runnable retry = () -> loadAndStart(submission, call);
         Group group = plan.getGroup();
         List<Reservation> members = plan.getMembers();
         if (members.stream().anyMatch(member -> customers.awaitOtherChange(member, call, retry))
@@ -205,13 +237,13 @@ public record GroupHandler(
             call.fail(Reply.Kind.OVERLOADED, "the origin has too many changes in progress; nothing was recorded");
             return;
         } else if (members.isEmpty()) {
-            transactions.applyChanges(group);
+            transactions.publishChanges(draft, group, releasing);
         } else {
             RequestQueue.Permit permit = flowControl.admitGroup(call, members, retry);
             if (permit == null) {
                 return;
             }
-            transactions.startTransaction(group, members, permit);
+            transactions.publishRequests(draft, group, members, permit);
         }
         answerAfter(group, this::findPendingOperation, call);
     }
@@ -293,12 +325,12 @@ public record GroupHandler(
                     Reservation member = feeds.findReservation(group.getCustomer(), requestId);
                     return member == null ? null : findOperation.apply(member);
                 });
-        Stream<Supplier<@Nullable Operation>> releases = group.getReleasedRequestIdsList().stream()
+        Stream<Supplier<@Nullable Operation>> groupReleases = group.getReleasedRequestIdsList().stream()
                 .map(requestId -> () -> findRelease(group.getCustomer(), requestId));
         Stream<Supplier<@Nullable Operation>> recoveredFeeds = group.getChangesList().stream()
                 .map(change -> () -> findRecoveredCommit(group.getCustomer(), change.getRequestId()));
         Operation.awaitAll(
-                Streams.concat(members, releases, recoveredFeeds).toList(),
+                Streams.concat(members, groupReleases, recoveredFeeds).toList(),
                 call,
                 () -> call.completeAfterBarrier(new Reply.Success<>(createStatus(group))));
     }
@@ -321,8 +353,12 @@ public record GroupHandler(
         if (released != null && Reservations.isBooked(released)) {
             return pendingReleases.resumeFeed(customer, Reservations.getFeedId(released));
         }
-        Operation operation = operations.findOperation(StoreKeys.createReservationKey(customer, requestId));
-        return operation instanceof Release release && release.isProgressing() ? release : null;
+        if (released != null) {
+            // The job that starts the releases may have yet to reach it.
+            releases.resumeRelease(released);
+        }
+        Release release = releases.findRelease(StoreKeys.createReservationKey(customer, requestId));
+        return release != null && release.isProgressing() ? release : null;
     }
 
     private GroupStatus createStatus(Group group) {

@@ -1,7 +1,7 @@
 package io.bwbroker.core.origin.calls;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.Reply;
@@ -20,6 +20,7 @@ import io.bwbroker.core.origin.requests.Diversity;
 import io.bwbroker.core.origin.requests.GroupSize;
 import io.bwbroker.core.origin.requests.RequestResolver;
 import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.Job;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.FeedChange;
 import io.bwbroker.proto.FeedRevision;
@@ -47,7 +48,6 @@ final class GroupPlan {
     /** The feeds that the confirmation writes, by ID. */
     private final Map<String, FeedState> changedFeeds = new HashMap<>();
 
-    /** It plans only what is missing: everything, or what no neighbour has returned in a recovery. */
     GroupPlan(
             DomainState state,
             LeaderLog log,
@@ -55,8 +55,6 @@ final class GroupPlan {
             RequestResolver resolver,
             Sequences sequences,
             Group submitted,
-            Map<String, ReservationRequest> requests,
-            Map<String, FeedRevision> revisions,
             PlanSelector plans) {
         this.plans = plans;
         this.state = state;
@@ -65,18 +63,29 @@ final class GroupPlan {
         this.resolver = resolver;
         this.feeds = feeds;
         this.group = submitted.toBuilder();
-        addRequests(Maps.filterKeys(requests, id -> feeds.findReservation(submitted.getCustomer(), id) == null));
-        Group stored = log.findGroup(StoreKeys.createGroupKey(group.getCustomer(), group.getGroupId()));
-        if (stored != null) {
-            addRecovered(stored);
-        }
-        revisions.forEach((feedId, revision) -> {
-            if (Revisions.isRevisionId(group.getGroupId())) {
-                addRevision(feedId, revision, stored);
-            } else {
-                runForElement("revisions", feedId, () -> addRevision(feedId, revision, stored));
+    }
+
+    /** Adds to {@code job} the steps that plan what is missing: everything, or what no neighbour has returned in a recovery. */
+    void addSteps(Job job, Map<String, ReservationRequest> requests, Map<String, FeedRevision> revisions) {
+        addRequestSteps(job, requests);
+        job.addStep(() -> {
+            Group stored = log.findGroup(StoreKeys.createGroupKey(group.getCustomer(), group.getGroupId()));
+            if (stored != null) {
+                addRecovered(stored);
             }
+            job.addSteps(revisions.entrySet(), (Map.Entry<String, FeedRevision> revision) -> {
+                Runnable step = () -> addRevision(revision.getKey(), revision.getValue(), stored);
+                if (Revisions.isRevisionId(group.getGroupId())) {
+                    step.run();
+                } else {
+                    runForElement("revisions", revision.getKey(), step);
+                }
+            });
         });
+        job.addStep(this::completeFirstMember);
+    }
+
+    private void completeFirstMember() {
         if (!members.isEmpty()) {
             members.set(
                     0,
@@ -90,7 +99,12 @@ final class GroupPlan {
                                     Reservation::getRequestId))
                             .build());
         }
-        checkSize();
+        InvalidInputException.checkRange(
+                "number of reservations", group.getRequestIdsCount(), 0, Limits.MAX_GROUP_SIZE);
+    }
+
+    void setDigest(ByteString digest) {
+        group.setDigest(digest);
     }
 
     Group getGroup() {
@@ -110,28 +124,43 @@ final class GroupPlan {
         }
     }
 
-    private void addRequests(Map<String, ReservationRequest> requests) {
+    private void addRequestSteps(Job job, Map<String, ReservationRequest> requests) {
         List<Reservation> resolved = new ArrayList<>();
-        requests.forEach((requestId, request) -> runForElement(
-                "reservations",
-                requestId,
-                () -> resolved.add(resolver.resolveMember(group.getCustomer(), requestId, request).toBuilder()
-                        .setGroupId(group.getGroupId())
-                        .build())));
-        members.addAll(resolver.assignBackups(resolved));
-        Diversity diversity = new Diversity(feeds, members, List.of());
-        for (Reservation member : members) {
-            runForElement("reservations", member.getRequestId(), () -> {
-                checkConflicts(member);
-                diversity.checkDepth(member);
-                resolver.createRouteSearch(member, diversity, List.of(), false);
-            });
-            Reservation referenced =
-                    feeds.findReservation(group.getCustomer(), RequestSyntax.findReferencedId(member.getRequest()));
-            if (referenced != null) {
-                changedFeeds.computeIfAbsent(member.getFeedId(), _ -> feeds.getFeed(referenced));
+        job.addSteps(requests.entrySet(), (Map.Entry<String, ReservationRequest> request) -> {
+            if (feeds.findReservation(group.getCustomer(), request.getKey()) == null) {
+                runForElement(
+                        "reservations",
+                        request.getKey(),
+                        () -> resolved.add(
+                                resolver
+                                        .resolveMember(group.getCustomer(), request.getKey(), request.getValue())
+                                        .toBuilder()
+                                        .setGroupId(group.getGroupId())
+                                        .build()));
             }
+        });
+        job.addStep(() -> {
+            members.addAll(resolver.assignBackups(resolved));
+            Diversity diversity = new Diversity(feeds, members, List.of());
+            job.addSteps(members, (Reservation member) -> checkMember(member, diversity));
+        });
+        job.addStep(this::checkGrowth);
+    }
+
+    private void checkMember(Reservation member, Diversity diversity) {
+        runForElement("reservations", member.getRequestId(), () -> {
+            checkConflicts(member);
+            diversity.checkDepth(member);
+            resolver.checkPaths(member);
+        });
+        Reservation referenced =
+                feeds.findReservation(group.getCustomer(), RequestSyntax.findReferencedId(member.getRequest()));
+        if (referenced != null) {
+            changedFeeds.computeIfAbsent(member.getFeedId(), _ -> feeds.getFeed(referenced));
         }
+    }
+
+    private void checkGrowth() {
         changedFeeds.forEach((feedId, feed) -> RequestResolver.checkGrowth(
                 "reservations",
                 feed,
@@ -280,9 +309,7 @@ final class GroupPlan {
         return requestId;
     }
 
-    private void checkSize() {
-        InvalidInputException.checkRange(
-                "number of reservations", group.getRequestIdsCount(), 0, Limits.MAX_GROUP_SIZE);
+    void checkSize() {
         GroupSize.checkConfirmation(feeds, group.build(), members, changedFeeds);
     }
 }

@@ -10,6 +10,7 @@ import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.state.Job;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Event;
@@ -59,26 +60,40 @@ final class Confirmation {
         this.members = members;
     }
 
-    /** See {@link Feeds#appendConfirmation}. {@code isRecovered} means that a recovery has returned a member. */
-    List<Reservation> append(Multimap<ByteString, Disruption> outagesByAttempt, boolean isRecovered) {
+    /** See {@link Feeds#addConfirmationSteps}. {@code isRecovered} means that a recovery has returned a member. */
+    List<Reservation> addSteps(Job job, Multimap<ByteString, Disruption> outagesByAttempt, boolean isRecovered) {
         // A feed starts before it changes, and a backup is compared with the primary that it will have.
-        members.stream()
-                .sorted(Comparator.comparing(Feeds::isChange).thenComparing(Reservation::getLegId))
-                .forEachOrdered(pending -> appendMember(pending, outagesByAttempt.get(pending.getAttempt())));
+        job.addSteps(
+                members.stream()
+                        .sorted(Comparator.comparing(Feeds::isChange).thenComparing(Reservation::getLegId))
+                        .toList(),
+                (Reservation pending) -> appendMember(pending, outagesByAttempt.get(pending.getAttempt())));
+        job.addStep(() -> addChangeSteps(job, isRecovered));
+        job.addStep(() -> job.addSteps(
+                editorsByFeedId.keySet(),
+                (String feedId) -> appendFeed(feedId, Objects.requireNonNull(editorsByFeedId.get(feedId)))));
+        return releasing;
+    }
+
+    private void addChangeSteps(Job job, boolean isRecovered) {
         long arrivalMs = feeds.getArrivalMs(group);
         Map<String, List<Reservation>> releasedByFeedId =
                 groupByFeedId(group.getCustomer(), group.getReleasedRequestIdsList());
-        appendReleases(releasedByFeedId.values(), arrivalMs);
-        Map<String, List<Reservation>> membersByFeedId = groupByFeedId(group.getCustomer(), group.getRequestIdsList());
-        for (FeedChange change : group.getChangesList()) {
-            appendRevision(
-                    change,
-                    membersByFeedId.getOrDefault(change.getFeedId(), List.of()),
-                    releasedByFeedId.getOrDefault(change.getFeedId(), List.of()));
-            applyChange(change, arrivalMs, isRecovered);
-        }
-        editorsByFeedId.forEach(this::appendFeed);
-        return releasing;
+        ReleasePage page = new ReleasePage(feeds, log);
+        job.addSteps(
+                releasedByFeedId.values(), (List<Reservation> released) -> appendReleases(page, released, arrivalMs));
+        job.addStep(() -> {
+            releasing.addAll(page.listReleasing());
+            Map<String, List<Reservation>> membersByFeedId =
+                    groupByFeedId(group.getCustomer(), group.getRequestIdsList());
+            job.addSteps(group.getChangesList(), (FeedChange change) -> {
+                appendRevision(
+                        change,
+                        membersByFeedId.getOrDefault(change.getFeedId(), List.of()),
+                        releasedByFeedId.getOrDefault(change.getFeedId(), List.of()));
+                applyChange(change, arrivalMs, isRecovered);
+            });
+        });
     }
 
     private FeedEditor getEditor(Reservation member) {
@@ -121,16 +136,12 @@ final class Confirmation {
         }
     }
 
-    private void appendReleases(Collection<List<Reservation>> releasedByFeed, long arrivalMs) {
-        ReleasePage page = new ReleasePage(feeds, log);
-        for (List<Reservation> released : releasedByFeed) {
-            List<Reservation> booked =
-                    released.stream().filter(Reservations::isBooked).toList();
-            if (!booked.isEmpty()) {
-                page.appendReleases(getEditor(booked.getFirst()), createPendingRelease(booked, arrivalMs));
-            }
+    private void appendReleases(ReleasePage page, List<Reservation> released, long arrivalMs) {
+        List<Reservation> booked =
+                released.stream().filter(Reservations::isBooked).toList();
+        if (!booked.isEmpty()) {
+            page.appendReleases(getEditor(booked.getFirst()), createPendingRelease(booked, arrivalMs));
         }
-        releasing.addAll(page.listReleasing());
     }
 
     private void applyChange(FeedChange change, long arrivalMs, boolean isRecovered) {

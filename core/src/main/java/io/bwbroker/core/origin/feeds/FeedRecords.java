@@ -147,7 +147,7 @@ final class FeedRecords {
                 .filter(booked -> !booked.equals(log.findReservation(Reservations.createKey(booked))))
                 .forEach(record::addRelatedReservations);
         if (record.getFeed().getFeed().getWatch().hasDueS()) {
-            watchListener.run();
+            log.runWhenAppended(watchListener);
         }
         return record;
     }
@@ -183,8 +183,8 @@ final class FeedRecords {
                     .build()));
         }
         releasing.forEach(editor::putReservation);
-        Feed before = editor.getState().feed();
         if (!Feeds.isChange(member)) {
+            Feed before = editor.getState().feed();
             new RecoveredIntents(editor)
                     .addFirst(
                             member,
@@ -196,12 +196,16 @@ final class FeedRecords {
                                                     .getDepositId()
                                             == 0);
         } else {
+            // Building the state copies the whole feed.
+            Feed deposited = feeds.findDeposited(member) == null
+                    ? null
+                    : editor.getState().feed();
             if (member.hasIntent() && !confirming) {
                 new RecoveredIntents(editor).applyMemberIntent(member);
             }
             editor.addMember(member, old);
-            if (feeds.findDeposited(member) != null) {
-                restoreRow(editor, before);
+            if (deposited != null) {
+                restoreRow(editor, deposited);
             }
         }
         return releasing;

@@ -19,6 +19,7 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.Job;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.Disruption;
@@ -49,10 +50,10 @@ public final class Feeds implements FeedStore {
     private final FeedPrefetcher prefetcher;
     private final FeedRecords records;
 
-    /** The feed that was loaded last, and the {@link LeaderLog#getRecordCount} for which it is valid. */
+    /** The feed that was loaded last, and the {@link LeaderLog#getReadVersion} for which it is valid. */
     private @Nullable FeedState cachedFeed;
 
-    private long cachedRecordCount;
+    private long cachedReadVersion;
 
     public Feeds(DomainState state, StoreReader reader, ClockGuard clockGuard, BrokerEnvironment environment) {
         this.state = state;
@@ -156,13 +157,13 @@ public final class Feeds implements FeedStore {
     public FeedState getFeed(Reservation member) {
         FeedState feed = cachedFeed;
         if (feed == null
-                || cachedRecordCount != log.getRecordCount()
+                || cachedReadVersion != log.getReadVersion()
                 || !feed.feed().getFeedId().equals(Reservations.getFeedId(member))
                 || !feed.feed().getCustomer().equals(member.getCustomer())) {
             feed = LegacySegments.addSegments(log::find, FeedState.load(log::find, member));
             // A feed of one reservation may have no row, and then depends on the argument.
             cachedFeed = feed.reservations().size() > 1 ? feed : null;
-            cachedRecordCount = log.getRecordCount();
+            cachedReadVersion = log.getReadVersion();
         }
         return feed;
     }
@@ -231,18 +232,20 @@ public final class Feeds implements FeedStore {
     }
 
     /**
-     * Appends the confirmation of {@code members}, and the revisions of {@code group}. The caller makes the records atomic.
+     * Adds to {@code job} the steps that append the confirmation of {@code members}, and the revisions of {@code group}. The caller makes
+     * the records atomic.
      *
      * @param outagesByAttempt the notices that have preceded the confirmation. A member that joins a feed gets them at once, because the
      *     feed would otherwise be reported as restored in between.
-     * @return the reservations that these replace or release, which are stored as {@code RELEASING}. Releases beyond one
+     * @return a list to which the steps add the reservations that these replace or release, which are stored as {@code RELEASING}. Releases beyond one
      *     {@link ReleasePage} are left to {@code PendingReleases}.
      */
-    public List<Reservation> appendConfirmation(
-            Group group, List<Reservation> members, Multimap<ByteString, Disruption> outagesByAttempt) {
+    public List<Reservation> addConfirmationSteps(
+            Job job, Group group, List<Reservation> members, Multimap<ByteString, Disruption> outagesByAttempt) {
         boolean isRecovered =
                 members.stream().anyMatch(member -> state.findOpenReservation(Reservations.createKey(member)) == null);
-        return new Confirmation(this, records, migration, log, group, members).append(outagesByAttempt, isRecovered);
+        return new Confirmation(this, records, migration, log, group, members)
+                .addSteps(job, outagesByAttempt, isRecovered);
     }
 
     /** Records, for the refund of {@code requestId}, that its release has bought {@code remainders} and released {@code releasedIds}. */

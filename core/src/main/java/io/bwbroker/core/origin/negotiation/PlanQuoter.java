@@ -16,6 +16,7 @@ import io.bwbroker.proto.Reservation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Quotes the members of a plan in turn, each beside the load of those before it. */
 public final class PlanQuoter {
@@ -51,9 +52,12 @@ public final class PlanQuoter {
         if (permit != null) {
             Diversity diversity =
                     new Diversity(feeds, plan.members(), Lists.transform(plan.releases(), Reservation::getRequestId));
+            List<Reservation> freed = ReplacedLoads.listFreed(plan.members(), plan.releases());
             quoteNextMember(
                     diversity,
-                    ReplacedLoads.listFreed(plan.members(), plan.releases()),
+                    plan.members().size() > 1 || !freed.isEmpty()
+                            ? new QuotedLoads(state, feeds, resolver, plan.members(), freed)
+                            : null,
                     new ArrayList<>(),
                     permit,
                     call,
@@ -64,7 +68,7 @@ public final class PlanQuoter {
 
     private void quoteNextMember(
             Diversity diversity,
-            List<Reservation> freed,
+            @Nullable QuotedLoads loads,
             List<Reservation> results,
             RequestQueue.Permit permit,
             PendingCall<?> call,
@@ -83,15 +87,15 @@ public final class PlanQuoter {
                 member.toBuilder().setRequestId(Quote.REQUEST_ID).build(),
                 resolver.createRouteSearch(member, diversity, primaryRoutes, hasBackup),
                 permit);
-        if (members.size() > 1 || !freed.isEmpty()) {
-            quote.setSiblingLoads(new QuotedLoads(state, feeds, resolver, members, freed, results));
+        if (loads != null) {
+            quote.setSiblingLoads(loads.selectForNextMember(results));
         }
         quote.addListener(call, quoted -> {
             results.add(quoted);
             if (quoted.hasRefusal() || results.size() == members.size()) {
                 call.runHandler(() -> onQuoted.accept(results));
             } else {
-                call.runHandler(() -> quoteNextMember(diversity, freed, results, permit, call, onQuoted));
+                call.runHandler(() -> quoteNextMember(diversity, loads, results, permit, call, onQuoted));
             }
         });
         negotiations.startNegotiation(quote);

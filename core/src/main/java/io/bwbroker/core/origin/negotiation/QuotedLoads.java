@@ -29,22 +29,30 @@ public final class QuotedLoads {
     private final List<Reservation> replaced;
     private final List<Reservation> quoted;
 
-    /** {@code quoted} are the results for the earlier ones of {@code members}. {@code freed} is a result of {@link ReplacedLoads#listFreed}. */
+    /** Reads what {@code members} replace, once for all of their quotes. {@code freed} is a result of {@link ReplacedLoads#listFreed}. */
     QuotedLoads(
             DomainState state,
             Feeds feeds,
             RequestResolver resolver,
             List<Reservation> members,
-            List<Reservation> freed,
-            List<Reservation> quoted) {
-        List<Reservation> siblings = new ArrayList<>(members);
-        siblings.remove(quoted.size());
-        this.replacedLoads = new ReplacedLoads(state, resolver, siblings, freed);
+            List<Reservation> freed) {
+        this.replacedLoads = new ReplacedLoads(state, resolver, members, freed);
         this.replaced = Stream.concat(
                         members.stream().flatMap(member -> Stream.ofNullable(feeds.findReplaced(member))),
                         freed.stream())
                 .toList();
+        this.quoted = List.of();
+    }
+
+    private QuotedLoads(QuotedLoads all, List<Reservation> quoted) {
+        this.replacedLoads = all.replacedLoads.withoutMember(quoted.size());
+        this.replaced = all.replaced;
         this.quoted = List.copyOf(quoted);
+    }
+
+    /** Returns the loads for the next member. {@code results} are the quotes of the earlier ones. */
+    QuotedLoads selectForNextMember(List<Reservation> results) {
+        return new QuotedLoads(this, results);
     }
 
     /** Returns {@code attempt} with these loads, as far as its context can take them. */

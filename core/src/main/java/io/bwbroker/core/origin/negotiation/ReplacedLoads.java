@@ -43,6 +43,7 @@ public final class ReplacedLoads {
 
     /** {@code load} has all links of the path. {@code sharedLoads} is what the held members share of it. */
     private record Replaced(
+            ByteString attempt,
             String successorId,
             boolean hasRemainder,
             AttemptRecord attemptRecord,
@@ -50,21 +51,30 @@ public final class ReplacedLoads {
             List<Allocation> sharedLoads) {}
 
     private final Map<ByteString, Replaced> replacedByAttempt = new LinkedHashMap<>();
+    /** One element for each member, and then for each freed reservation. */
+    private final List<@Nullable Replaced> replacedByIndex = new ArrayList<>();
 
     /** {@code freed} is a result of {@link #listFreed}. */
     public ReplacedLoads(
             DomainState state, RequestResolver resolver, List<Reservation> members, List<Reservation> freed) {
         for (Reservation member : members) {
-            if (member.getRequest().hasReplaces()) {
-                addReplaced(
-                        state,
-                        resolver.findReplacedAttemptRecord(member),
-                        member.getRequestId(),
-                        member.getRemainder());
-            }
+            AttemptRecord replaced =
+                    member.getRequest().hasReplaces() ? resolver.findReplacedAttemptRecord(member) : null;
+            addReplaced(createReplaced(state, replaced, member.getRequestId(), member.getRemainder()));
         }
-        freed.forEach(
-                released -> addReplaced(state, resolver.findBookedAttemptRecord(released), NO_SUCCESSOR_ID, false));
+        freed.forEach(released ->
+                addReplaced(createReplaced(state, resolver.findBookedAttemptRecord(released), NO_SUCCESSOR_ID, false)));
+    }
+
+    private ReplacedLoads() {}
+
+    /** Returns the loads of the siblings of the member at {@code memberIndex}, without reading them again. Neither may record a hold. */
+    ReplacedLoads withoutMember(int memberIndex) {
+        ReplacedLoads siblings = new ReplacedLoads();
+        for (int index = 0; index < replacedByIndex.size(); index++) {
+            siblings.addReplaced(index == memberIndex ? null : replacedByIndex.get(index));
+        }
+        return siblings;
     }
 
     /** Returns those of {@code releases} whose load one of {@code members} could share. */
@@ -76,14 +86,20 @@ public final class ReplacedLoads {
                 .toList();
     }
 
-    private void addReplaced(
+    private static @Nullable Replaced createReplaced(
             DomainState state, @Nullable AttemptRecord attemptRecord, String successorId, boolean hasRemainder) {
-        if (attemptRecord != null) {
-            LocalAttempt old = LocalAttempt.parseStored(attemptRecord.getHold().getAttempt(), state.getDomainId());
-            replacedByAttempt.put(
-                    old.key(),
-                    new Replaced(
-                            successorId, hasRemainder, attemptRecord, createLoad(old.attempt()), new ArrayList<>()));
+        if (attemptRecord == null) {
+            return null;
+        }
+        LocalAttempt old = LocalAttempt.parseStored(attemptRecord.getHold().getAttempt(), state.getDomainId());
+        return new Replaced(
+                old.key(), successorId, hasRemainder, attemptRecord, createLoad(old.attempt()), new ArrayList<>());
+    }
+
+    private void addReplaced(@Nullable Replaced replaced) {
+        replacedByIndex.add(replaced);
+        if (replaced != null) {
+            replacedByAttempt.put(replaced.attempt, replaced);
         }
     }
 

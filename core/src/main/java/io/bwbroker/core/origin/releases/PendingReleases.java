@@ -7,6 +7,7 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.origin.attempts.Operation;
 import io.bwbroker.core.origin.feeds.Feeds;
 import io.bwbroker.core.origin.feeds.ReleasePage;
+import io.bwbroker.core.state.Job;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.Event;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +73,19 @@ public final class PendingReleases {
                 StoreKeys.createFeedKey(customer, feedId), _ -> new FeedRelease(customer, feedId));
     }
 
+    /** Starts the releases of {@code releasing}, which are stored as {@code RELEASING}, in pages. It omits those that end meanwhile. */
+    public void startReleases(List<Reservation> releasing, Consumer<List<Release>> onStarted) {
+        List<Release> started = new ArrayList<>();
+        Job job = new Job(scheduler, () -> true);
+        job.addSteps(releasing, (Reservation row) -> {
+            Release release = releases.resumeRelease(row);
+            if (release != null) {
+                started.add(release);
+            }
+        });
+        job.start(() -> onStarted.accept(started));
+    }
+
     private void schedulePage() {
         log.getOpenEntry().runWhenDurable(() -> scheduler.schedule(0, this::appendPage));
     }
@@ -86,11 +101,13 @@ public final class PendingReleases {
                 releasesByFeedKey.put(first.getKey(), first.getValue());
             }
         }
-        if (!releasesByFeedKey.isEmpty()) {
-            schedulePage();
-        }
-        page.listReleasing().forEach(releases::startRelease);
-        finished.forEach(release -> release.notifyListeners(Reservation.getDefaultInstance()));
+        boolean remains = !releasesByFeedKey.isEmpty();
+        startReleases(page.listReleasing(), _ -> {
+            if (remains) {
+                schedulePage();
+            }
+            finished.forEach(release -> release.notifyListeners(Reservation.getDefaultInstance()));
+        });
     }
 
     /** Returns whether no release of the feed remains pending. */

@@ -15,6 +15,7 @@ import io.bwbroker.proto.Reservation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The releases in progress, and the dependencies that they share. */
@@ -92,6 +93,12 @@ public final class Releases {
                 .map(local -> waitAnnouncer.addRelease(local.listDownstreamDomains()))
                 .toList();
         return () -> paths.forEach(WaitAnnouncer.WaitingPath::removeRelease);
+    }
+
+    /** Returns the release of {@code row}, and starts it unless it is in progress. Returns null unless the row is now {@code RELEASING}. */
+    public @Nullable Release resumeRelease(Reservation row) {
+        Reservation current = Objects.requireNonNull(log.findReservation(Reservations.createKey(row)));
+        return current.getPhase() == Reservation.Phase.RELEASING ? startRelease(current) : null;
     }
 
     void removeRelease(ByteString reservationKey) {

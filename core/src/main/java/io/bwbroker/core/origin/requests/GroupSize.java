@@ -7,10 +7,12 @@ import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.origin.feeds.Feeds;
 import io.bwbroker.core.origin.feeds.ReleasePage;
+import io.bwbroker.core.state.Job;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.FeedChange;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.Reservation;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -34,12 +36,13 @@ public final class GroupSize {
 
     private GroupSize() {}
 
-    /** Checks the feeds of {@code requestIds}, and stops loading them at the limit. */
-    public static void checkFeeds(Feeds feeds, String customer, List<String> requestIds) {
+    /** Adds to {@code job} the steps that check the feeds of {@code requestIds}, so that it stops loading them at the limit. */
+    public static void addFeedChecks(Job job, Feeds feeds, String customer, Collection<String> requestIds) {
         Set<String> feedIds = new HashSet<>();
         LongSummaryStatistics byteCounts = new LongSummaryStatistics();
-        for (Reservation named : feeds.listReservations(customer, requestIds)) {
-            if (Reservations.wasConfirmed(named) && feedIds.add(Reservations.getFeedId(named))) {
+        job.addSteps(requestIds, (String requestId) -> {
+            Reservation named = feeds.findReservation(customer, requestId);
+            if (named != null && Reservations.wasConfirmed(named) && feedIds.add(Reservations.getFeedId(named))) {
                 byteCounts.accept(estimateAnswerBytes(feeds.getFeed(named)));
                 if (byteCounts.getSum() - byteCounts.getMax() > MAX_OTHER_FEED_BYTES) {
                     throw new InvalidInputException(
@@ -48,7 +51,7 @@ public final class GroupSize {
                                     + " bytes; split the group");
                 }
             }
-        }
+        });
     }
 
     /** Checks the entry that confirms {@code group}. {@code feedsById} has the stored feeds that it changes. */

@@ -226,7 +226,7 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
                 member.getEffectiveRequestBuilder().clearPath();
             }
             members.add(member.build());
-            createRouteSearch(members.getLast());
+            checkPaths(members.getLast());
         }
         return new FeedPlanner.Plan(intent, members, plan.releases());
     }
@@ -259,7 +259,7 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
             if (effective.hasPath() && !effective.getPath().equals(path)) {
                 throw new InvalidInputException("expected_paths", "differs from the feed's fixed path");
             }
-            createRouteSearch(members.getLast());
+            checkPaths(members.getLast());
         }
         return new FeedPlanner.Plan(plan.intent(), members, plan.releases());
     }
@@ -344,36 +344,58 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
         return createRouteSearch(reservation, new Diversity(feeds, List.of(reservation), List.of()), List.of(), false);
     }
 
+    /** Validates the paths that {@code reservation} names, as {@link #createRouteSearch} does. It does not read its feed. */
+    public void checkPaths(Reservation reservation) {
+        String destinationDomain = getSiteDomain("destination", reservation.getDestination());
+        resolveExclusions(reservation);
+        resolveFixedRoute(reservation, destinationDomain);
+    }
+
+    private Exclusions resolveExclusions(Reservation reservation) {
+        ReservationRequest request = Requests.getEffective(reservation);
+        if (!request.hasDiverseFromPath()) {
+            return Exclusions.NONE;
+        }
+        Topology topology = state.getConfig().getTopology();
+        List<String> links = request.getDiverseFromPath().getLinksList();
+        return reservation.getRequest().hasDiverseFromPath()
+                ? Exclusions.NONE.withRoute(topology.resolveRoute("diverse_from_path", state.getDomainId(), links))
+                : topology.createExclusions(state.getDomainId(), links);
+    }
+
+    private @Nullable Route resolveFixedRoute(Reservation reservation, String destinationDomain) {
+        if (!hasFixedPath(reservation)) {
+            return null;
+        }
+        ReservationRequest request = Requests.getEffective(reservation);
+        String field =
+                request.hasPath() ? "path" : reservation.getRequest().hasExpectedPath() ? "expected_path" : "extends";
+        Route route = state.getConfig()
+                .getTopology()
+                .resolveRoute(
+                        field,
+                        state.getDomainId(),
+                        request.hasPath() ? request.getPath().getLinksList() : reservation.getPathList());
+        if (!route.domains().getLast().equals(destinationDomain)) {
+            throw new InvalidInputException(
+                    field,
+                    "the path ends in " + route.domains().getLast() + ", but the destination is in "
+                            + destinationDomain);
+        }
+        return route;
+    }
+
     /** Validates the paths that {@code reservation} names. {@code primaryRoutes} are those of {@link Diversity#listPrimaries}. */
     public RouteSearch createRouteSearch(
             Reservation reservation, Diversity diversity, List<Route> primaryRoutes, boolean protectable) {
-        Topology topology = state.getConfig().getTopology();
         ReservationRequest request = Requests.getEffective(reservation);
         String destinationDomain = getSiteDomain("destination", reservation.getDestination());
-        Exclusions exclusions = Exclusions.NONE;
-        if (request.hasDiverseFromPath()) {
-            List<String> links = request.getDiverseFromPath().getLinksList();
-            exclusions = reservation.getRequest().hasDiverseFromPath()
-                    ? exclusions.withRoute(topology.resolveRoute("diverse_from_path", state.getDomainId(), links))
-                    : topology.createExclusions(state.getDomainId(), links);
-        }
+        Exclusions exclusions = resolveExclusions(reservation);
         boolean hasExpectedPath = reservation.getRequest().hasExpectedPath();
-        Route fixedRoute = null;
+        Route fixedRoute = resolveFixedRoute(reservation, destinationDomain);
         Route firstRoute = null;
         Exclusions withFailedLinks = null;
-        if (hasFixedPath(reservation)) {
-            String field = request.hasPath() ? "path" : hasExpectedPath ? "expected_path" : "extends";
-            fixedRoute = topology.resolveRoute(
-                    field,
-                    state.getDomainId(),
-                    request.hasPath() ? request.getPath().getLinksList() : reservation.getPathList());
-            if (!fixedRoute.domains().getLast().equals(destinationDomain)) {
-                throw new InvalidInputException(
-                        field,
-                        "the path ends in " + fixedRoute.domains().getLast() + ", but the destination is in "
-                                + destinationDomain);
-            }
-        } else if (request.hasReplaces() || reservation.getPathCount() > 0) {
+        if (fixedRoute == null && (request.hasReplaces() || reservation.getPathCount() > 0)) {
             Reservation old = feeds.findReservation(reservation.getCustomer(), request.getReplaces());
             withFailedLinks = old != null && mayKeepFailedLinks(old, reservation) ? exclusions : null;
             exclusions = exclusions.withLinks(old == null ? List.of() : listFailedLinks(old, reservation));

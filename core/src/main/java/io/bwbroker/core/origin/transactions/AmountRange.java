@@ -10,7 +10,6 @@ import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import java.math.BigInteger;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** Checks that the sums in the documents of a change and of its feeds fit 64 bits. The total of one reservation always does. */
@@ -23,15 +22,17 @@ public final class AmountRange {
     private BigInteger chargeMicros = BigInteger.ZERO;
     private BigInteger creditMicros = BigInteger.ZERO;
 
-    /** {@code releases} are what the change releases without a replacement. */
-    AmountRange(LeaderLog log, Feeds feeds, List<Reservation> releases) {
+    AmountRange(LeaderLog log, Feeds feeds) {
         this.log = log;
         this.feeds = feeds;
-        long nowS = feeds.getNowS();
-        releases.stream()
-                .filter(Reservations::isBooked)
-                .forEach(booked ->
-                        addAmounts(booked, 0, Reservations.sumCreditsMicros(ReleaseCredits.begin(log, booked, nowS))));
+    }
+
+    /** The change releases {@code requestId} without a replacement. */
+    void addRelease(String customer, String requestId) {
+        Reservation booked = feeds.findReservation(customer, requestId);
+        if (booked != null && Reservations.isBooked(booked)) {
+            addAmounts(booked, 0, Reservations.sumCreditsMicros(ReleaseCredits.begin(log, booked, feeds.getNowS())));
+        }
     }
 
     void addVote(HeldAttempt vote) {

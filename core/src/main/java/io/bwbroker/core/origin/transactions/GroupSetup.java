@@ -18,6 +18,7 @@ import io.bwbroker.core.origin.negotiation.Setup;
 import io.bwbroker.core.origin.requests.Diversity;
 import io.bwbroker.core.origin.requests.RequestResolver;
 import io.bwbroker.core.origin.routing.RouteSearch;
+import io.bwbroker.core.state.Job;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptContext;
@@ -44,8 +45,6 @@ import org.jspecify.annotations.Nullable;
 final class GroupSetup {
     /** How often a member that found no capacity beside its siblings is moved ahead of them, without a gain from the last order. */
     private static final int MAX_REORDER_COUNT = 3;
-
-    private static final int MAX_START_COUNT_PER_TURN = 32;
 
     /** The progress of one member in the present round. */
     private static final class Slot {
@@ -227,6 +226,7 @@ final class GroupSetup {
 
     private final Transactions transactions;
     private final Transaction transaction;
+    private final Group group;
     private final RequestQueue.Permit permit;
     /** In the order in which they are held. */
     private final List<Slot> slots = new ArrayList<>();
@@ -250,7 +250,7 @@ final class GroupSetup {
     private long lastVoteMs;
     private int roundCount;
 
-    /** The round in which further members start at the next timer, or -1. */
+    /** The round in which a job is starting members or preparing the decision, or -1. */
     private int pausedRound = -1;
 
     private int reorderCount;
@@ -258,7 +258,6 @@ final class GroupSetup {
     /** The most members that had a route when one was refused, since the first change of their order. */
     private long maxRoutedCount;
 
-    /** A backup follows its primary, if that is among the members. */
     GroupSetup(
             Transactions transactions,
             Transaction transaction,
@@ -267,6 +266,7 @@ final class GroupSetup {
             long arrivalMs) {
         this.transactions = transactions;
         this.transaction = transaction;
+        this.group = group;
         this.permit = permit;
         this.deadline = transactions.negotiations.createDeadline(arrivalMs, transaction::restartNegotiation);
         for (Transaction.Member member : transaction.getMembers()) {
@@ -297,24 +297,33 @@ final class GroupSetup {
                 permit,
                 deadline,
                 this::advance);
-        for (Slot slot : slots) {
-            for (Reservation primary : diversity.listPrimaries(slot.member.reservation)) {
-                Slot primarySlot = slots.get(reservations.indexOf(primary));
-                // Backups of a released primary can name each other. They are diverse whichever is routed first.
-                if (!Iterables.contains(
-                        Traverser.<Slot>forGraph(other -> other.primaries).breadthFirst(primarySlot), slot)) {
-                    slot.primaries.add(primarySlot);
-                    primarySlot.hasBackup = true;
-                } else if (!primarySlot.primaries.contains(slot)) {
-                    primarySlot.primaries.add(slot);
-                    slot.hasBackup = true;
-                }
+    }
+
+    void start() {
+        int round = roundCount;
+        Job job = new Job(transactions.scheduler, () -> round == roundCount);
+        job.addSteps(slots, this::linkPrimaries);
+        job.start(this::advance);
+    }
+
+    /** A backup follows its primary, if that is among the members. */
+    private void linkPrimaries(Slot slot) {
+        for (Reservation primary : diversity.listPrimaries(slot.member.reservation)) {
+            Slot primarySlot = slots.get(diversity.getMembers().indexOf(primary));
+            // Backups of a released primary can name each other. They are diverse whichever is routed first.
+            if (!Iterables.contains(
+                    Traverser.<Slot>forGraph(other -> other.primaries).breadthFirst(primarySlot), slot)) {
+                slot.primaries.add(primarySlot);
+                primarySlot.hasBackup = true;
+            } else if (!primarySlot.primaries.contains(slot)) {
+                primarySlot.primaries.add(slot);
+                slot.hasBackup = true;
             }
         }
     }
 
     /** Starts the members that can start, or has the transaction decided if all are held. */
-    void advance() {
+    private void advance() {
         int round = roundCount;
         if (pausedRound == round) {
             return;
@@ -322,14 +331,15 @@ final class GroupSetup {
         List<Slot> ready = slots.stream()
                 .filter(slot -> slot.isReady() && !slot.sequential)
                 .toList();
-        for (Slot slot : Iterables.limit(ready, MAX_START_COUNT_PER_TURN)) {
-            if (round == roundCount) {
-                startMember(slot);
-            }
-        }
-        if (round == roundCount && ready.size() > MAX_START_COUNT_PER_TURN) {
+        if (!ready.isEmpty()) {
             pausedRound = round;
-            transactions.scheduler.schedule(1, () -> {
+            Job job = new Job(transactions.scheduler, () -> round == roundCount);
+            job.addSteps(ready, (Slot slot) -> {
+                if (round == roundCount && slot.isReady() && !slot.sequential) {
+                    startMember(slot);
+                }
+            });
+            job.start(() -> {
                 if (round == roundCount) {
                     pausedRound = -1;
                     advance();
@@ -337,7 +347,7 @@ final class GroupSetup {
             });
             return;
         }
-        if (round != roundCount || slots.stream().anyMatch(slot -> slot.setup != null)) {
+        if (slots.stream().anyMatch(slot -> slot.setup != null)) {
             return;
         }
         if (dryRun && slots.stream().noneMatch(Slot::isReady)) {
@@ -349,7 +359,10 @@ final class GroupSetup {
 
     private void decideWithinLimits() {
         if (costSearch.checkVotes()) {
-            transaction.decide();
+            int round = roundCount;
+            pausedRound = round;
+            new GroupDecision(transactions, transaction, group, () -> round == roundCount, /* conflictCount= */ 0)
+                    .start();
         } else {
             abortHolds();
             costSearch.start();

@@ -10,6 +10,7 @@ import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.origin.releases.Releases;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.Job;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.Sweep;
@@ -75,6 +76,7 @@ public final class Resumer {
                             local.attempt().getCustomer(), local.attempt().getRequestId()),
                     local);
         }
+        List<Transaction> unheld = new ArrayList<>();
         for (Reservation reservation : List.copyOf(state.getOpenReservations())) {
             if (reservation.getPhase() != Reservation.Phase.UNDECIDED) {
                 resumeDecided(reservation);
@@ -89,10 +91,13 @@ public final class Resumer {
                             "",
                             "the origin has lost data, and no neighbour has committed the request");
                 } else if (admitting || attemptsByKey.containsKey(Reservations.createKey(reservation))) {
-                    resumeUndecided(reservation, attemptsByKey);
+                    resumeUndecided(reservation, attemptsByKey, unheld);
                 }
             }
         }
+        Job job = new Job(transactions.scheduler, () -> true);
+        job.addSteps(unheld, Transaction::renegotiateIfUndecided);
+        job.start(() -> {});
         sweep.start();
         resumeListeners.forEach(Runnable::run);
     }
@@ -134,7 +139,9 @@ public final class Resumer {
                 : log.findGroup(StoreKeys.createGroupKey(reservation.getCustomer(), reservation.getGroupId()));
     }
 
-    private void resumeUndecided(Reservation reservation, Map<ByteString, LocalAttempt> attemptsByKey) {
+    /** Adds the transaction to {@code unheld} if it must be negotiated again. */
+    private void resumeUndecided(
+            Reservation reservation, Map<ByteString, LocalAttempt> attemptsByKey, List<Transaction> unheld) {
         Transaction transaction = createTransaction(reservation);
         List<LocalAttempt> attempts = transaction.getMembers().stream()
                 .flatMap(member -> Stream.ofNullable(attemptsByKey.get(member.key)))
@@ -144,7 +151,7 @@ public final class Resumer {
         } else {
             // No leader sends COMMIT for a group before its decision is durable.
             attempts.forEach(local -> participant.sendFromOrigin(local, Signal.Type.ABORT));
-            transaction.renegotiate();
+            unheld.add(transaction);
         }
     }
 

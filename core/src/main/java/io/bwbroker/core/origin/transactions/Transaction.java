@@ -24,6 +24,7 @@ import io.bwbroker.core.origin.negotiation.Setup;
 import io.bwbroker.core.origin.releases.Release;
 import io.bwbroker.core.origin.routing.RouteSearch;
 import io.bwbroker.core.state.ClockGuard;
+import io.bwbroker.core.state.Draft;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.PendingBorders;
 import io.bwbroker.proto.Disruption;
@@ -31,7 +32,6 @@ import io.bwbroker.proto.FeedChange;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LogRecord;
-import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
@@ -40,6 +40,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,10 @@ public final class Transaction {
 
         public Transaction getTransaction() {
             return Transaction.this;
+        }
+
+        HeldAttempt getVote() {
+            return Objects.requireNonNull(vote, "a member has no vote");
         }
 
         boolean awaitsReleases() {
@@ -167,6 +172,8 @@ public final class Transaction {
     private int committedCount;
     /** By attempt. Created on first use, because a plain setup has none. */
     private @Nullable Multimap<ByteString, Disruption> deferredOutages;
+    /** Set while the confirmation is being prepared. */
+    private @Nullable Draft confirmation;
 
     /** {@code reservations} are all undecided or all committing. */
     Transaction(Transactions transactions, @Nullable Group group, List<Reservation> reservations) {
@@ -270,7 +277,7 @@ public final class Transaction {
         permit = newPermit;
         GroupSetup setup = new GroupSetup(transactions, this, Objects.requireNonNull(group), newPermit, arrivalMs);
         abortAction = setup::cancel;
-        setup.advance();
+        setup.start();
     }
 
     /** As {@link #negotiate}, for a group that waits for its permit as a release does, and keeps its arrival time meanwhile. */
@@ -321,6 +328,13 @@ public final class Transaction {
         negotiate(transactions.flowControl.admitRecordedSetups(first.reservation, members.size()));
     }
 
+    /** As {@link #renegotiate}, after a wait in which the transaction may have been refused. */
+    void renegotiateIfUndecided() {
+        if (isNegotiating()) {
+            renegotiate();
+        }
+    }
+
     /** Returns true if a reroute has overtaken this stalled change, and negotiates after that, so that the two routes are diverse. */
     private boolean awaitReroute() {
         Reservation change = members.getFirst().reservation;
@@ -331,11 +345,7 @@ public final class Transaction {
             Member reroute =
                     other.getRequest().getReroute() ? transactions.findMember(Reservations.createKey(other)) : null;
             if (reroute != null) {
-                reroute.addContinuation(() -> {
-                    if (isNegotiating()) {
-                        renegotiate();
-                    }
-                });
+                reroute.addContinuation(this::renegotiateIfUndecided);
                 return true;
             }
         }
@@ -392,93 +402,53 @@ public final class Transaction {
         }
     }
 
-    /** Appends the decision and sends {@code COMMIT}. Every member has its vote. */
-    void decide() {
-        if (!areAmountsInRange()) {
-            refuseByOrigin(members.getFirst(), Refusal.Reason.PRICE, "", AmountRange.DETAIL);
-            return;
-        }
-        if (group == null) {
-            appendDecision(members.getFirst());
-        } else {
-            Group.Builder decided = group.toBuilder();
-            members.forEach(member -> decided.addDecidedSequences(
-                    getVote(member).local().attempt().getSequence()));
-            long byteCount = estimateEntryBytes(decided.build());
-            if (byteCount > LeaderLog.MAX_ATOMIC_BYTES) {
-                refuseByOrigin(
-                        members.getFirst(),
-                        Refusal.Reason.POLICY,
-                        "",
-                        "the group needs " + byteCount + " bytes in one log entry; split it");
+    /** Appends the decision of a single request, which has its vote, and sends {@code COMMIT}. */
+    private void decide() {
+        Member member = members.getFirst();
+        if (Feeds.isChange(member.reservation)) {
+            AmountRange range = new AmountRange(log, transactions.feeds);
+            range.addVote(member.getVote());
+            if (!range.isInRange()) {
+                refuseByOrigin(member, Refusal.Reason.PRICE, "", AmountRange.DETAIL);
                 return;
             }
-            log.appendAtomically(() -> {
-                log.append(LogRecord.newBuilder().setGroup(decided));
-                members.forEach(this::appendDecision);
-            });
         }
-        if (permit != null
-                && (group != null || getVote(members.getFirst()).local().isLast())) {
-            // Only the origin's own log can push back.
-            log.runWhenAllDurable(permit::release);
+        prepareDecision(member).accept(transactions.environment.getDomainTimeMs());
+        if (member.getVote().local().isLast()) {
+            releasePermitWhenDurable();
         } else if (permit != null) {
             permit.release();
         }
     }
 
-    private boolean areAmountsInRange() {
-        if (group == null && !Feeds.isChange(members.getFirst().reservation)) {
-            return true;
+    /** For work against which only the origin's own log can push back. */
+    void releasePermitWhenDurable() {
+        if (permit != null) {
+            log.runWhenAllDurable(permit::release);
         }
-        AmountRange range = new AmountRange(
-                transactions.log,
-                transactions.feeds,
-                group == null
-                        ? List.of()
-                        : transactions.feeds.listReservations(group.getCustomer(), group.getReleasedRequestIdsList()));
-        members.forEach(member -> range.addVote(getVote(member)));
-        return range.isInRange();
     }
 
-    private void appendDecision(Member member) {
-        HeldAttempt vote = getVote(member);
+    /** Returns an action that appends the decision of {@code member} with a time, and sends its {@code COMMIT}. */
+    LongConsumer prepareDecision(Member member) {
+        HeldAttempt vote = member.getVote();
+        // The vote of a group's member stays as it is, because its draft may be discarded.
+        Reservation.Builder accepted =
+                group == null ? vote.accepted() : vote.accepted().clone();
         Reservation old = group == null ? null : transactions.feeds.findReplaced(member.reservation);
         if (old != null) {
-            vote.accepted()
-                    .setReplacedCreditMicros(Reservations.sumCreditsMicros(ReleaseCredits.beginReplacement(
-                            log, old, vote.accepted().build(), vote.offers())));
+            accepted.setReplacedCreditMicros(Reservations.sumCreditsMicros(
+                    ReleaseCredits.beginReplacement(log, old, accepted.build(), vote.offers())));
         }
-        member.reservation = vote.accepted()
-                .setPhase(Phase.COMMITTING)
+        Reservation decided = accepted.setPhase(Phase.COMMITTING)
                 .setAttempt(vote.local().key())
                 .build();
-        transactions.participant.decideAttempt(
-                vote.local(),
-                vote.offers(),
-                member.reservation,
-                isPlain() && member.reservation.getEarlierRefusalsCount() == 0);
-        member.openSignal(vote.local(), Signal.Type.COMMIT);
-    }
-
-    /** Returns a bound for the entry of the decision. */
-    private long estimateEntryBytes(Group decided) {
-        // Each receipt lists the sequences, as offsets of at most 4 bytes.
-        long byteCount = decided.getSerializedSize() + 4L * decided.getDecidedSequencesCount() * members.size();
-        // The receipts also repeat the released request IDs, and each has the digest.
-        byteCount += decided.getReleasedRequestIdsList().stream()
-                        .mapToLong(id -> id.length() + 3L)
-                        .sum()
-                + 2L * decided.getDigest().size() * members.size();
-        for (Member member : members) {
-            HeldAttempt vote = getVote(member);
-
-            // The commit record repeats the offers, and its receipt the request.
-            byteCount += 2L * vote.accepted().build().getSerializedSize()
-                    + 2L * vote.local().key().size()
-                    + vote.offers().stream().mapToInt(Offer::getSerializedSize).sum();
-        }
-        return byteCount;
+        LongConsumer appender = transactions.participant.prepareDecision(
+                vote.local(), vote.offers(), decided, isPlain() && decided.getEarlierRefusalsCount() == 0);
+        return timeMs -> {
+            member.reservation = decided;
+            appender.accept(timeMs);
+            member.openSignal(vote.local(), Signal.Type.COMMIT);
+        };
     }
 
     /** A recovery returns the members of a group singly. Returns true, and ends these too, if a write-off has ended another one. */
@@ -501,11 +471,17 @@ public final class Transaction {
         // This bounds what the outages and their events add to the entry of the confirmation.
         if (deferredOutages.size() < Limits.MAX_GROUP_SIZE
                 && deferredOutages.get(attempt).size() < Disruptions.MAX_COUNT) {
-            deferredOutages.put(attempt, outage);
+            if (deferredOutages.put(attempt, outage) && confirmation != null) {
+                confirmation.markConflict();
+            }
         }
     }
 
     private void confirm() {
+        confirm(/* conflictCount= */ 0);
+    }
+
+    private void confirm(int conflictCount) {
         if (inherited && writeOffWithSibling()) {
             return;
         }
@@ -520,13 +496,32 @@ public final class Transaction {
         if (awaitMigration() || (group != null && awaitRecoveredReleases(group))) {
             return;
         }
-        List<Release> releases = transactions.appendConfirmation(
-                Objects.requireNonNullElse(group, Group.getDefaultInstance()),
-                members.stream().map(member -> getCurrent(member).build()).toList(),
-                Objects.requireNonNullElse(deferredOutages, ImmutableMultimap.of()));
-        members.forEach(member -> member.reservation = getCurrent(member).build());
+        // A write-off may end the transaction between two pages.
+        Draft draft = new Draft(
+                log,
+                transactions.scheduler,
+                () -> Reservations.isCommitting(first.reservation),
+                conflictCount,
+                this::confirm);
+        confirmation = draft;
+        draft.startStaging();
+        Group changes = Objects.requireNonNullElse(group, Group.getDefaultInstance());
+        List<Reservation> committed = members.stream().map(this::getStored).toList();
+        // This step adds the members to what the draft has read.
+        draft.addStep(() -> members.forEach(this::getStored));
+        List<Reservation> releasing = transactions.feeds.addConfirmationSteps(
+                draft, changes, committed, Objects.requireNonNullElse(deferredOutages, ImmutableMultimap.of()));
+        draft.start(() -> {
+            confirmation = null;
+            transactions.publishConfirmation(draft, changes, committed);
+            members.forEach(member -> member.reservation = getStored(member));
+            transactions.pendingReleases.startReleases(releasing, this::finishConfirmed);
+        });
+    }
+
+    private void finishConfirmed(List<Release> releases) {
         if (group == null) {
-            first.reservation = transactions.feeds.addLists(first.reservation);
+            members.getFirst().reservation = transactions.feeds.addLists(members.getFirst().reservation);
         }
         finishAfterReleases(releases);
     }
@@ -695,10 +690,10 @@ public final class Transaction {
     }
 
     private Reservation.Builder getCurrent(Member member) {
-        return Objects.requireNonNull(log.findReservation(member.key)).toBuilder();
+        return getStored(member).toBuilder();
     }
 
-    private static HeldAttempt getVote(Member member) {
-        return Objects.requireNonNull(member.vote, "a member has no vote");
+    private Reservation getStored(Member member) {
+        return Objects.requireNonNull(log.findReservation(member.key));
     }
 }

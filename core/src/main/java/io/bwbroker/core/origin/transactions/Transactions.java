@@ -1,7 +1,6 @@
 package io.bwbroker.core.origin.transactions;
 
 import com.google.common.collect.ImmutableMultimap;
-import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
@@ -15,17 +14,16 @@ import io.bwbroker.core.origin.flow.FlowControl;
 import io.bwbroker.core.origin.flow.RequestQueue;
 import io.bwbroker.core.origin.negotiation.Negotiations;
 import io.bwbroker.core.origin.releases.PendingReleases;
-import io.bwbroker.core.origin.releases.Release;
 import io.bwbroker.core.origin.releases.Releases;
 import io.bwbroker.core.origin.requests.RequestResolver;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.DecisionFactory;
 import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.Draft;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.DecisionRecord;
-import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
@@ -52,8 +50,8 @@ public final class Transactions {
     final Releases releases;
     final Resumer resumer;
     final OpenOperations operations;
+    final PendingReleases pendingReleases;
 
-    private final PendingReleases pendingReleases;
     private final Map<ByteString, Transaction.Member> membersByKey = new LinkedHashMap<>();
 
     public Transactions(
@@ -131,23 +129,53 @@ public final class Transactions {
         return transaction;
     }
 
-    /** Applies the revisions and starts the releases of {@code group}, which has no member to negotiate. It is stored if it has an ID. */
+    /** As {@link #startTransaction}, for a group whose requests {@code draft} has staged. */
+    public void publishRequests(Draft draft, Group group, List<Reservation> members, RequestQueue.Permit permit) {
+        Transaction transaction = new Transaction(this, group, members);
+        draft.publish();
+        transaction.negotiate(permit);
+    }
+
+    /** Stages in {@code draft} what {@link #startTransaction} would record. */
+    public void stageRequests(Draft draft, Group group, List<Reservation> members) {
+        draft.startStaging();
+        draft.addStep(() -> log.append(LogRecord.newBuilder().setGroup(group)));
+        draft.addSteps(
+                members,
+                (Reservation member) -> log.append(LogRecord.newBuilder().setReservation(member)));
+    }
+
+    /** Applies the revisions and starts the releases of {@code group}, which changes one feed and has no member to negotiate. */
     public void applyChanges(Group group) {
-        appendConfirmation(group, List.of(), ImmutableMultimap.of());
+        Draft draft = Draft.createUnpaged(log, scheduler);
+        List<Reservation> releasing = new ArrayList<>();
+        stageChanges(draft, group, releasing);
+        draft.start(() -> publishChanges(draft, group, releasing));
+    }
+
+    /** Stages in {@code draft} the changes of {@code group}, which has no member to negotiate. Its steps fill {@code releasing}. */
+    public void stageChanges(Draft draft, Group group, List<Reservation> releasing) {
+        draft.startStaging();
+        if (!group.getGroupId().isEmpty()) {
+            draft.addStep(() -> log.append(LogRecord.newBuilder().setGroup(group)));
+        }
+        List<Reservation> staged = feeds.addConfirmationSteps(draft, group, List.of(), ImmutableMultimap.of());
+        draft.addStep(() -> releasing.addAll(staged));
+    }
+
+    /** Publishes what {@link #stageChanges} has staged, and starts its releases. */
+    public void publishChanges(Draft draft, Group group, List<Reservation> releasing) {
+        publishConfirmation(draft, group, List.of());
+        pendingReleases.startReleases(releasing, _ -> {});
     }
 
     /**
-     * Confirms {@code members} and the revisions of {@code group} in one entry, and returns the releases that it has started. Their records
-     * follow that entry, because a new leader derives them from it.
+     * Confirms {@code members} and the revisions of {@code group} in one entry. The records of the releases that it begins follow that
+     * entry, because a new leader derives them from it.
      */
-    List<Release> appendConfirmation(
-            Group group, List<Reservation> members, Multimap<ByteString, Disruption> outagesByAttempt) {
-        List<Reservation> releasing = new ArrayList<>();
+    void publishConfirmation(Draft draft, Group group, List<Reservation> members) {
         log.appendAtomically(() -> {
-            if (members.isEmpty() && !group.getGroupId().isEmpty()) {
-                log.append(LogRecord.newBuilder().setGroup(group));
-            }
-            releasing.addAll(feeds.appendConfirmation(group, members, outagesByAttempt));
+            draft.publish();
             members.stream()
                     .filter(member ->
                             member.getArrivalMs() <= state.getHeaderView().getIncarnation())
@@ -160,7 +188,6 @@ public final class Transactions {
                 .map(Reservations::getFeedId)
                 .distinct()
                 .forEach(feedId -> pendingReleases.resumeFeed(group.getCustomer(), feedId));
-        return releasing.stream().map(releases::startRelease).toList();
     }
 
     /** {@code byOrigin} adds the origin's own decision record. */
