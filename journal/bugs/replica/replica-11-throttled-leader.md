@@ -10,7 +10,8 @@ The script therefore uses 5 Mbit/s, and bounds the median as well as the maximum
 
 **Test.** `SlowLinkTest`.
 
-**Fix.** A variant of the last design below; see [throttled-leader.md](../../decisions/throttled-leader.md).
+**Fix.** First a variant of the last design below ([throttled-leader.md](../../decisions/throttled-leader.md)). It missed busy machines, two running nodes and distant followers,
+so [uplink-measurement.md](../../decisions/uplink-measurement.md) replaced it.
 
 **Designs that were considered.**
 

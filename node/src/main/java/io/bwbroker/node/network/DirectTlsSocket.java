@@ -150,7 +150,9 @@ final class DirectTlsSocket extends TlsSocket implements EpollIoHandle {
     synchronized void startReading(ByteBuffer earlyData) {
         try {
             setReadingPaused(false);
-            deliverData(earlyData);
+            if (earlyData.hasRemaining()) {
+                deliverData(earlyData);
+            }
         } catch (IOException | RuntimeException e) {
             fail(e);
         }
@@ -273,7 +275,7 @@ final class DirectTlsSocket extends TlsSocket implements EpollIoHandle {
     }
 
     private void deliverData(ByteBuffer data) throws IOException {
-        if (data.hasRemaining() && isOpen()) {
+        if (isOpen()) {
             consumer.acceptData(data);
         }
     }

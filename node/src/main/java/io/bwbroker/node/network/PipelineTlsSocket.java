@@ -22,11 +22,28 @@ final class PipelineTlsSocket extends TlsSocket {
 
     static void attachToChannel(Channel channel, Listener listener) {
         channel.pipeline().addLast(new SimpleChannelInboundHandler<ByteBuf>() {
+            // The current read has completed the handshake.
+            private boolean hasCompletedRecord = true;
+
             @Override
             protected void channelRead0(ChannelHandlerContext context, ByteBuf data) {
+                hasCompletedRecord = true;
+                deliverData(data.nioBuffer());
+            }
+
+            @Override
+            public void channelReadComplete(ChannelHandlerContext context) {
+                if (!hasCompletedRecord) {
+                    deliverData(ByteBuffer.allocate(0));
+                }
+                hasCompletedRecord = false;
+                context.fireChannelReadComplete();
+            }
+
+            private void deliverData(ByteBuffer data) {
                 try {
                     if (channel.isOpen()) {
-                        listener.onData(data.nioBuffer());
+                        listener.onData(data);
                     }
                 } catch (IOException e) {
                     channel.pipeline().fireExceptionCaught(e);

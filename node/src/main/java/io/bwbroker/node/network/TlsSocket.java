@@ -17,7 +17,10 @@ public abstract sealed class TlsSocket permits DirectTlsSocket, OffloadedTlsSock
         /** Precedes all data. */
         void onOpen(TlsSocket socket);
 
-        /** Runs on the I/O thread. {@code data} is valid only during the call. An exception is reported as a failure. */
+        /**
+         * Runs on the I/O thread. {@code data} is valid only during the call, and is empty if only a part of a TLS record
+         * has arrived. An exception is reported as a failure.
+         */
         void onData(ByteBuffer data) throws IOException;
     }
 

@@ -1,6 +1,7 @@
 package io.bwbroker.node.network;
 
 import io.bwbroker.node.config.NodeConfig;
+import io.bwbroker.raft.replica.NetworkProbe.SendCounters;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -30,6 +31,10 @@ import java.util.concurrent.TimeUnit;
 public final class Transports {
     // Positions in Linux's struct tcp_info. Netty's EpollTcpInfo ends before tcpi_dsack_dups.
     private static final int TOTAL_RETRANS_OFFSET = 100;
+    private static final int BYTES_ACKED_OFFSET = 120;
+    private static final int MIN_RTT_OFFSET = 148;
+    private static final int BUSY_TIME_OFFSET = 168;
+    private static final int RWND_LIMITED_OFFSET = 176;
     private static final int DSACK_DUPS_OFFSET = 216;
     private static final RawUnixChannelOption TCP_INFO = new RawUnixChannelOption(
             "TCP_INFO_RAW", /* level= */ 6, /* optname= */ 11, DSACK_DUPS_OFFSET + Integer.BYTES);
@@ -132,6 +137,18 @@ public final class Transports {
         }
         ByteBuffer info = channel.config().getOption(TCP_INFO).order(ByteOrder.nativeOrder());
         return (long) info.getInt(TOTAL_RETRANS_OFFSET) - info.getInt(DSACK_DUPS_OFFSET);
+    }
+
+    /** Returns {@link SendCounters#UNKNOWN} on NIO. */
+    public static SendCounters readSendCounters(Channel channel) {
+        if (!(channel instanceof EpollSocketChannel) || !channel.isOpen()) {
+            return SendCounters.UNKNOWN;
+        }
+        ByteBuffer info = channel.config().getOption(TCP_INFO).order(ByteOrder.nativeOrder());
+        return new SendCounters(
+                info.getLong(BYTES_ACKED_OFFSET),
+                TimeUnit.MICROSECONDS.toMillis(info.getLong(BUSY_TIME_OFFSET) - info.getLong(RWND_LIMITED_OFFSET)),
+                TimeUnit.MICROSECONDS.toMillis(info.getInt(MIN_RTT_OFFSET)));
     }
 
     /** Limits the unsent bytes in the kernel's buffer, which later writes have to wait for. It has no effect on NIO. */

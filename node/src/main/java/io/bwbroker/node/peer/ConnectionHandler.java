@@ -117,9 +117,11 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter implements Tl
 
     @Override
     public void onData(ByteBuffer data) throws IOException {
+        // On a slow link even one TLS record takes longer than the timeouts of a group.
+        boolean isPartialRecord = !data.hasRemaining();
         decoder.decode(data);
         if (firstFrameDecoded
-                && decoder.hasPartialFrame()
+                && (isPartialRecord || decoder.hasPartialFrame())
                 && System.nanoTime() - partialFrameReportNs >= PARTIAL_FRAME_REPORT_INTERVAL_NS) {
             partialFrameReportNs = System.nanoTime();
             PeerEndpoint.Listener listener = Objects.requireNonNull(endpoint).getListener();

@@ -5,6 +5,7 @@ import io.bwbroker.node.network.Transports;
 import io.bwbroker.node.security.PeerName;
 import io.bwbroker.proto.NodeAddress;
 import io.bwbroker.raft.replica.GroupTransport;
+import io.bwbroker.raft.replica.NetworkProbe.SendCounters;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
@@ -83,6 +84,11 @@ final class GroupConnections implements GroupTransport {
     long getRoundTripMs(int memberIndex) {
         PeerConnection connection = findConnection(memberIndex);
         return connection == null ? 0 : Transports.getRoundTripMs(connection.getChannel());
+    }
+
+    SendCounters readSendCounters(int memberIndex) {
+        PeerConnection connection = findConnection(memberIndex);
+        return connection == null ? SendCounters.UNKNOWN : Transports.readSendCounters(connection.getChannel());
     }
 
     boolean isAckOverdue(int memberIndex, long periodMs) {

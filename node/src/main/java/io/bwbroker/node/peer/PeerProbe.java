@@ -39,6 +39,11 @@ record PeerProbe(GroupConnections group, NeighbourSessions neighbours) implement
     }
 
     @Override
+    public SendCounters readSendCounters(int memberIndex) {
+        return group.readSendCounters(memberIndex);
+    }
+
+    @Override
     public boolean isAckOverdue(int memberIndex, long periodMs) {
         return group.isAckOverdue(memberIndex, periodMs);
     }

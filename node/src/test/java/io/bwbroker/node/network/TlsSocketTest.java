@@ -6,10 +6,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Bytes;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.security.CertifiedKey;
 import io.bwbroker.node.security.NodeIdentity;
 import io.bwbroker.node.security.TestDomain;
+import io.bwbroker.raft.replica.NetworkProbe.SendCounters;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -181,6 +183,39 @@ class TlsSocketTest {
             client.send(Arrays.copyOfRange(secondRecord, splitIndex, secondRecord.length));
             assertThat(client.readPlaintext(second.length)).isEqualTo(second);
         }
+    }
+
+    @Test
+    void reportsPartOfRecordAsEmptyData() throws IOException {
+        completeHandshake();
+        client.send(client.encrypt(createBytes(1)));
+        client.readPlaintext(1);
+        CompletableFuture<Integer> firstByteCount = new CompletableFuture<>();
+        runOnLoop(() -> dataAction = data -> firstByteCount.complete(data.remaining()));
+
+        client.send(Arrays.copyOf(client.encrypt(createBytes(16_000)), 1400));
+
+        assertThat(firstByteCount).succeedsWithin(60, TimeUnit.SECONDS).isEqualTo(0);
+    }
+
+    @Test
+    void countsAcknowledgedBytesButNotTimeOfStalledReceiver() throws IOException {
+        assumeTrue(useEpoll);
+        TlsSocket socket = completeHandshake();
+        byte[] message = createBytes(2 << 20);
+        SendCounters start = Transports.readSendCounters(channel);
+        long startNanos = System.nanoTime();
+        runOnLoop(() -> socket.write(NO_BYTES, ByteBuffer.wrap(message)));
+        Uninterruptibles.sleepUninterruptibly(500, TimeUnit.MILLISECONDS);
+
+        assertThat(client.readPlaintext(message.length)).isEqualTo(message);
+        Awaitility.await()
+                .atMost(60, TimeUnit.SECONDS)
+                .until(() -> Transports.readSendCounters(channel).ackedBytes() - start.ackedBytes() >= message.length);
+        SendCounters end = Transports.readSendCounters(channel);
+        long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        assertThat(end.ackedBytes() - start.ackedBytes()).isLessThan(message.length * 101L / 100);
+        assertThat(end.busyMs() - start.busyMs()).isBetween(0L, elapsedMs - 250);
     }
 
     @Test

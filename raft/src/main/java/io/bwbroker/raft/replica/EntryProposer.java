@@ -116,9 +116,9 @@ final class EntryProposer {
         proposalTimeMs = Long.MAX_VALUE;
     }
 
-    /** Proposes an entry if one is due and no {@code transferInProgress}. Returns the delay until the next may be. */
-    long poll(boolean transferInProgress) {
-        if (!isLeading() || transferInProgress) {
+    /** Proposes an entry if one is due, unless {@code paused}. Returns the delay until the next may be. */
+    long poll(boolean paused) {
+        if (!isLeading() || paused) {
             return ReplicaClock.NO_DEADLINE_MS;
         }
         long nowMs = clock.getElapsedMs();

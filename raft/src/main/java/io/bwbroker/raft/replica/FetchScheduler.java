@@ -59,6 +59,7 @@ final class FetchScheduler {
     private final MemberLinks links;
     private final EntryApplier applier;
     private final TermHistory termHistory;
+    private final UplinkMonitor uplinkMonitor;
     private final int eagerCount;
     private final Follower[] followers;
     /** False only if no follower has a fetch. */
@@ -79,7 +80,9 @@ final class FetchScheduler {
             RaftEngine engine,
             MemberLinks links,
             EntryApplier applier,
-            TermHistory termHistory) {
+            TermHistory termHistory,
+            UplinkMonitor uplinkMonitor) {
+        this.uplinkMonitor = uplinkMonitor;
         this.termHistory = termHistory;
         this.options = options;
         this.clock = clock;
@@ -177,6 +180,9 @@ final class FetchScheduler {
                 FetchResponseData response = createResponse(follower, fetch);
                 if (FetchMessages.namesSnapshot(response)) {
                     links.sendMessage(follower.index, new TermEnds(termHistory.getEncodedTermEnds()));
+                } else if (FetchMessages.isRecordsResponse(response)) {
+                    uplinkMonitor.recordEntries(
+                            follower.index, FetchMessages.getRecords(response).sizeInBytes());
                 }
                 links.sendMessage(follower.index, new Response(fetch.correlationId(), response));
             } else {

@@ -12,19 +12,19 @@ sealed interface GroupMessage {
     /** Carries only the header. */
     record Heartbeat() implements GroupMessage {}
 
-    /** Says that a long message of the receiver is still arriving at the sender. */
-    record TransferProgress() implements GroupMessage {}
+    /** Says that a long message of the receiver is still arriving at the sender, or has {@code stalled} on its way. */
+    record TransferProgress(boolean stalled) implements GroupMessage {}
 
     /** Says that the sender's state thread is busy. Its header repeats that of the previous message, with the current time. */
     record KeepAlive() implements GroupMessage {}
 
-    /** Asks for a {@link Padding}, whose transfer time measures the connection. */
-    record PaddingRequest(int byteCount) implements GroupMessage {}
+    /** Asks a follower whether it can send at {@code bytesPerMs} to a majority that is within {@code maxRoundTripMs}. */
+    record UplinkRequest(int bytesPerMs, int maxRoundTripMs) implements GroupMessage {}
 
+    record UplinkReport(boolean passed) implements GroupMessage {}
+
+    /** Its transfer time measures the connection. The receiver ignores it. */
     record Padding(int byteCount) implements GroupMessage {}
-
-    /** Tells the leader that its messages reach the sender much more slowly than those of {@code memberIndex}. */
-    record FasterMember(int memberIndex) implements GroupMessage {}
 
     /** The last entry that the sender knows to be committed, with {@link TermHistory#findTermChecksum} of its term. */
     record CommitReport(LogPosition position, long termChecksum) implements GroupMessage {}

@@ -20,6 +20,7 @@ final class HealthReporter {
     private final MemberLinks links;
     private final LossCounters lossCounters;
     private final LossMeter lossMeter;
+    private final UplinkMonitor uplinkMonitor;
 
     /** The leader that is asking, or -1. */
     private int leaderIndex = -1;
@@ -34,13 +35,15 @@ final class HealthReporter {
             DurableRaftLog log,
             QuorumState quorum,
             MemberLinks links,
-            LossCounters lossCounters) {
+            LossCounters lossCounters,
+            UplinkMonitor uplinkMonitor) {
         this.environment = environment;
         this.clock = clock;
         this.log = log;
         this.quorum = quorum;
         this.links = links;
         this.lossCounters = lossCounters;
+        this.uplinkMonitor = uplinkMonitor;
         lossMeter = new LossMeter(environment, clock, links, lossCounters, PROBE_MESSAGE_COUNT);
     }
 
@@ -64,13 +67,10 @@ final class HealthReporter {
                 && lossCount <= HealthMonitor.MAX_FOLLOWER_LOSS_COUNT;
         NetworkProbe probe = environment.networkProbe();
         probe.probeNeighbours(request.neighbours());
+        // A throttled uplink delays entries as a slow disk does, so the leader's disk must not hand the role back.
+        int syncMs = Math.max(log.getSyncTimer().getUpperBoundMs(), uplinkMonitor.getRecentEntryDelayMs());
         links.sendMessage(
-                senderIndex,
-                new HealthReport(
-                        probe.findReachableNeighbours(),
-                        log.getSyncTimer().getUpperBoundMs(),
-                        messageCount,
-                        lossCount));
+                senderIndex, new HealthReport(probe.findReachableNeighbours(), syncMs, messageCount, lossCount));
     }
 
     /** Sends the messages of a loss measurement to the other followers. Returns the delay until more work is due. */

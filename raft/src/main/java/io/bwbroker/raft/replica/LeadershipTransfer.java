@@ -21,7 +21,7 @@ final class LeadershipTransfer {
     /** How long a named successor gets to catch up, and then again to win, before the group continues without it. */
     private static final long SUCCESSOR_TIMEOUT_MS = 1000;
 
-    /** The limit for a successor whose entries keep arriving, as from a leader with a throttled uplink. */
+    /** The limit for a successor whose entries keep arriving, as over a throttled uplink. It counts from the last commit. */
     private static final long MAX_CATCH_UP_MS = 10_000;
 
     private final ReplicaClock clock;
@@ -39,6 +39,9 @@ final class LeadershipTransfer {
 
     /** When the successor last reported that entries are arriving. */
     private long progressMs;
+
+    /** When entries were last in flight. The group would wait for those without a transfer too. */
+    private long inFlightMs;
 
     private long preferenceDeadlineMs;
 
@@ -77,15 +80,20 @@ final class LeadershipTransfer {
             return ReplicaClock.NO_DEADLINE_MS;
         }
         long elapsedMs = clock.getElapsedMs() - startMs;
-        if (applier.getPosition().offset() < log.endOffset().offset() && elapsedMs < COMMIT_TIMEOUT_MS) {
-            return COMMIT_TIMEOUT_MS - elapsedMs;
+        if (applier.getPosition().offset() < log.endOffset().offset()) {
+            inFlightMs = clock.getElapsedMs();
+            if (elapsedMs < COMMIT_TIMEOUT_MS) {
+                return COMMIT_TIMEOUT_MS - elapsedMs;
+            }
         }
         if (successorIndex == ANY_MEMBER || hasWholeLog(successorIndex)) {
             preferenceDeadlineMs = clock.milliseconds() + SUCCESSOR_TIMEOUT_MS;
             engine.resignLeadership();
             return 0;
         }
-        long endMs = Math.min(Math.max(startMs, progressMs) + SUCCESSOR_TIMEOUT_MS, startMs + MAX_CATCH_UP_MS);
+        long endMs = Math.min(
+                Math.max(startMs, progressMs) + clock.toElapsedDelayMs(SUCCESSOR_TIMEOUT_MS),
+                Math.max(startMs, inFlightMs) + MAX_CATCH_UP_MS);
         if (clock.getElapsedMs() < endMs) {
             return endMs - clock.getElapsedMs();
         }

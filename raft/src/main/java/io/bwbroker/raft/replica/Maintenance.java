@@ -15,6 +15,7 @@ final class Maintenance {
     private final LostDiskGuard guard;
     private final HealthMonitor healthMonitor;
     private final HealthReporter healthReporter;
+    private final UplinkTester uplinkTester;
     private final LostLeaderDetector lostLeaderDetector;
     private final LogCompactor compactor;
     private final StoreExporter exporter;
@@ -29,6 +30,7 @@ final class Maintenance {
             LostDiskGuard guard,
             HealthMonitor healthMonitor,
             HealthReporter healthReporter,
+            UplinkTester uplinkTester,
             LostLeaderDetector lostLeaderDetector,
             LogCompactor compactor,
             StoreExporter exporter,
@@ -38,6 +40,7 @@ final class Maintenance {
         this.guard = guard;
         this.healthMonitor = healthMonitor;
         this.healthReporter = healthReporter;
+        this.uplinkTester = uplinkTester;
         this.lostLeaderDetector = lostLeaderDetector;
         this.compactor = compactor;
         this.exporter = exporter;
@@ -61,6 +64,7 @@ final class Maintenance {
             return Math.min(deadlineMs - nowMs, MAX_POSTPONEMENT_MS);
         }
         long delayMs = Math.min(healthMonitor.poll(), healthReporter.poll());
+        delayMs = Math.min(delayMs, uplinkTester.poll());
         delayMs = Math.min(delayMs, lostLeaderDetector.poll());
         compactor.poll();
         delayMs = Math.min(delayMs, exporter.poll());

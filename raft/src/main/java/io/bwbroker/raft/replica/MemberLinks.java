@@ -27,6 +27,9 @@ final class MemberLinks implements GroupTransport.Listener {
 
         void handlePartialMessage(int senderIndex);
 
+        /** No part of the incomplete message has arrived for a while. Is called once for each such gap. */
+        void handleStalledMessage(int senderIndex);
+
         void handleDisconnect(int memberIndex);
     }
 
@@ -39,10 +42,12 @@ final class MemberLinks implements GroupTransport.Listener {
         /** Whether a part of the next message has arrived. */
         boolean receiving;
 
-        long firstPartMs;
-        long lastMessageDurationMs;
+        /** When the message that is being received counts as stalled, on the scale of {@link ReplicaClock#getElapsedMs}. */
+        long stallDeadlineMs;
 
-        long sentCount;
+        /** When the last request or {@link TransferProgress} was sent. Other messages do not keep a leader from resigning. */
+        long lastProgressMs;
+
         long lastSendMs;
         long lastReceiveMs;
         long silenceDeadlineMs;
@@ -50,7 +55,8 @@ final class MemberLinks implements GroupTransport.Listener {
         @Nullable
         MessageHeader lastHeader;
 
-        int lastMessageBytes;
+        @GuardedBy("this")
+        long sentCount;
 
         /** The last message sent on the current connection. The monitor also keeps a keep-alive from overtaking a later header. */
         @GuardedBy("this")
@@ -125,12 +131,13 @@ final class MemberLinks implements GroupTransport.Listener {
         events.add(() -> {
             Link link = links[memberIndex];
             if (link.connected) {
-                link.firstPartMs = link.receiving ? link.firstPartMs : clock.getElapsedMs();
                 link.receiving = true;
+                link.stallDeadlineMs = clock.getElapsedMs() + progressIntervalMs;
                 resetSilenceDeadline(link);
                 handler.handlePartialMessage(memberIndex);
-                if (clock.getElapsedMs() - link.lastSendMs >= progressIntervalMs) {
-                    sendMessage(memberIndex, new TransferProgress());
+                if (clock.getElapsedMs() - link.lastProgressMs >= progressIntervalMs) {
+                    link.lastProgressMs = clock.getElapsedMs();
+                    sendMessage(memberIndex, new TransferProgress(/* stalled= */ false));
                 }
             }
         });
@@ -158,9 +165,18 @@ final class MemberLinks implements GroupTransport.Listener {
         return links[memberIndex].connected;
     }
 
+    /** Returns whether the member is connected, and its acknowledgements count toward a majority. */
+    boolean isVoterConnected(int memberIndex) {
+        MessageHeader header = links[memberIndex].lastHeader;
+        return header != null && header.diskState() == DiskState.COMPLETE;
+    }
+
     /** Returns how many messages were sent to the member since start-up. */
     long getSentCount(int memberIndex) {
-        return links[memberIndex].sentCount;
+        Link link = links[memberIndex];
+        synchronized (link) {
+            return link.sentCount;
+        }
     }
 
     /** Returns when the member last sent a message or connected, on the scale of {@link ReplicaClock#milliseconds}. */
@@ -173,26 +189,18 @@ final class MemberLinks implements GroupTransport.Listener {
         return links[memberIndex].lastHeader;
     }
 
-    /** Returns the time from the first part of the member's last message to its end. */
-    long getLastMessageDurationMs(int memberIndex) {
-        return links[memberIndex].lastMessageDurationMs;
-    }
-
-    int getLastMessageBytes(int memberIndex) {
-        return links[memberIndex].lastMessageBytes;
-    }
-
     /** Sends {@code message}, or drops it if the member is not connected. */
     void sendMessage(int memberIndex, GroupMessage message) {
         Link link = links[memberIndex];
         if (link.connected) {
-            link.sentCount++;
             link.lastSendMs = clock.getElapsedMs();
             if (message instanceof GroupMessage.Request) {
+                link.lastProgressMs = link.lastSendMs;
                 link.silenceDeadlineMs = Math.min(link.silenceDeadlineMs, clock.milliseconds() + responseTimeoutMs);
             }
             ByteBuffer encoded = MessageCodec.encodeMessage(handler.createHeader(memberIndex), message);
             synchronized (link) {
+                link.sentCount++;
                 link.lastSentMessage = encoded.duplicate();
                 transport.send(memberIndex, encoded);
             }
@@ -207,6 +215,7 @@ final class MemberLinks implements GroupTransport.Listener {
                 if (link.lastSentMessage != null) {
                     MessageHeader header = MessageHeader.readFrom(link.lastSentMessage.duplicate(), links.length)
                             .withWallClockMs(wallClockMs.getAsLong());
+                    link.sentCount++;
                     transport.sendConcurrently(index, MessageCodec.encodeMessage(header, new GroupMessage.KeepAlive()));
                 }
             }
@@ -233,6 +242,13 @@ final class MemberLinks implements GroupTransport.Listener {
                 delayMs = 0;
                 continue;
             }
+            if (link.receiving) {
+                if (clock.getElapsedMs() >= link.stallDeadlineMs) {
+                    link.stallDeadlineMs = Long.MAX_VALUE;
+                    handler.handleStalledMessage(index);
+                }
+                delayMs = Math.min(delayMs, link.stallDeadlineMs - clock.getElapsedMs());
+            }
             // A heartbeat that is nearly due shares this wake-up instead of causing one of its own.
             if (clock.getElapsedMs() - link.lastSendMs >= HEARTBEAT_INTERVAL_MS * 4 / 5) {
                 sendMessage(index, new GroupMessage.Heartbeat());
@@ -248,7 +264,6 @@ final class MemberLinks implements GroupTransport.Listener {
         if (!link.connected) {
             return;
         }
-        link.lastMessageBytes = input.remaining();
         MessageHeader header;
         GroupMessage message;
         try {
@@ -260,7 +275,6 @@ final class MemberLinks implements GroupTransport.Listener {
             return;
         }
         link.lastHeader = header;
-        link.lastMessageDurationMs = link.receiving ? clock.getElapsedMs() - link.firstPartMs : 0;
         link.receiving = false;
         resetSilenceDeadline(link);
         handler.handleMessage(memberIndex, header, message);

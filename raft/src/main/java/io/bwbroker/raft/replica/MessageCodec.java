@@ -6,7 +6,6 @@ import io.bwbroker.raft.replica.GroupMessage.ChunkRequest;
 import io.bwbroker.raft.replica.GroupMessage.ChunkResponse;
 import io.bwbroker.raft.replica.GroupMessage.ClockReport;
 import io.bwbroker.raft.replica.GroupMessage.CommitReport;
-import io.bwbroker.raft.replica.GroupMessage.FasterMember;
 import io.bwbroker.raft.replica.GroupMessage.FirstLiveTerm;
 import io.bwbroker.raft.replica.GroupMessage.HealthReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
@@ -15,11 +14,12 @@ import io.bwbroker.raft.replica.GroupMessage.KeepAlive;
 import io.bwbroker.raft.replica.GroupMessage.LossProbe;
 import io.bwbroker.raft.replica.GroupMessage.LossReport;
 import io.bwbroker.raft.replica.GroupMessage.Padding;
-import io.bwbroker.raft.replica.GroupMessage.PaddingRequest;
 import io.bwbroker.raft.replica.GroupMessage.Request;
 import io.bwbroker.raft.replica.GroupMessage.Response;
 import io.bwbroker.raft.replica.GroupMessage.TermEnds;
 import io.bwbroker.raft.replica.GroupMessage.TransferProgress;
+import io.bwbroker.raft.replica.GroupMessage.UplinkReport;
+import io.bwbroker.raft.replica.GroupMessage.UplinkRequest;
 import io.bwbroker.raft.storage.LogPosition;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -55,9 +55,9 @@ final class MessageCodec {
     private static final byte COMMIT_REPORT_EXTENSION = 7;
     private static final byte CLOCK_REPORT_EXTENSION = 9;
     private static final byte KEEP_ALIVE_EXTENSION = 10;
-    private static final byte PADDING_REQUEST_EXTENSION = 11;
     private static final byte PADDING_EXTENSION = 12;
-    private static final byte FASTER_MEMBER_EXTENSION = 13;
+    private static final byte UPLINK_REQUEST_EXTENSION = 14;
+    private static final byte UPLINK_REPORT_EXTENSION = 15;
     private static final byte FIRST_LIVE_TERM_EXTENSION = 80;
     /** That of the previous release, whose chunk requests end before this field, and which ignores it. */
     private static final int UNANNOUNCED_FORMAT_VERSION = 4;
@@ -90,24 +90,28 @@ final class MessageCodec {
                         .putInt(report.messageCount())
                         .putInt(report.lossCount());
             case TransferProgress progress ->
-                header.encode(MAX_FIXED_BYTES).put(HEARTBEAT).put(TRANSFER_PROGRESS_EXTENSION);
-            case KeepAlive keepAlive ->
-                header.encode(MAX_FIXED_BYTES).put(HEARTBEAT).put(KEEP_ALIVE_EXTENSION);
-            case PaddingRequest request ->
                 header.encode(MAX_FIXED_BYTES)
                         .put(HEARTBEAT)
-                        .put(PADDING_REQUEST_EXTENSION)
-                        .putInt(request.byteCount());
+                        .put(TRANSFER_PROGRESS_EXTENSION)
+                        .put((byte) (progress.stalled() ? 1 : 0));
+            case KeepAlive keepAlive ->
+                header.encode(MAX_FIXED_BYTES).put(HEARTBEAT).put(KEEP_ALIVE_EXTENSION);
+            case UplinkRequest request ->
+                header.encode(MAX_FIXED_BYTES)
+                        .put(HEARTBEAT)
+                        .put(UPLINK_REQUEST_EXTENSION)
+                        .putInt(request.bytesPerMs())
+                        .putInt(request.maxRoundTripMs());
             case Padding padding ->
                 header.encode(MAX_FIXED_BYTES + padding.byteCount())
                         .put(HEARTBEAT)
                         .put(PADDING_EXTENSION)
                         .put(new byte[padding.byteCount()]);
-            case FasterMember report ->
+            case UplinkReport report ->
                 header.encode(MAX_FIXED_BYTES)
                         .put(HEARTBEAT)
-                        .put(FASTER_MEMBER_EXTENSION)
-                        .putInt(report.memberIndex());
+                        .put(UPLINK_REPORT_EXTENSION)
+                        .put((byte) (report.passed() ? 1 : 0));
             case CommitReport report ->
                 header.encode(MAX_FIXED_BYTES)
                         .put(HEARTBEAT)
@@ -207,11 +211,11 @@ final class MessageCodec {
             case HEALTH_REQUEST_EXTENSION -> new HealthRequest(decodeBits(input), input.get() != 0);
             case HEALTH_REPORT_EXTENSION ->
                 new HealthReport(decodeBits(input), input.getInt(), input.getInt(), input.getInt());
-            case TRANSFER_PROGRESS_EXTENSION -> new TransferProgress();
+            case TRANSFER_PROGRESS_EXTENSION -> new TransferProgress(input.hasRemaining() && input.get() != 0);
             case KEEP_ALIVE_EXTENSION -> new KeepAlive();
-            case PADDING_REQUEST_EXTENSION -> new PaddingRequest(input.getInt());
+            case UPLINK_REQUEST_EXTENSION -> new UplinkRequest(input.getInt(), input.getInt());
             case PADDING_EXTENSION -> new Padding(input.remaining());
-            case FASTER_MEMBER_EXTENSION -> new FasterMember(input.getInt());
+            case UPLINK_REPORT_EXTENSION -> new UplinkReport(input.get() != 0);
             case COMMIT_REPORT_EXTENSION ->
                 new CommitReport(new LogPosition(input.getLong(), input.getInt()), input.getLong());
             case CLOCK_REPORT_EXTENSION ->

@@ -5,19 +5,18 @@ import io.bwbroker.raft.replica.GroupMessage.ChunkRequest;
 import io.bwbroker.raft.replica.GroupMessage.ChunkResponse;
 import io.bwbroker.raft.replica.GroupMessage.ClockReport;
 import io.bwbroker.raft.replica.GroupMessage.CommitReport;
-import io.bwbroker.raft.replica.GroupMessage.FasterMember;
 import io.bwbroker.raft.replica.GroupMessage.FirstLiveTerm;
 import io.bwbroker.raft.replica.GroupMessage.HealthReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
 import io.bwbroker.raft.replica.GroupMessage.KeepAlive;
 import io.bwbroker.raft.replica.GroupMessage.LossProbe;
 import io.bwbroker.raft.replica.GroupMessage.LossReport;
-import io.bwbroker.raft.replica.GroupMessage.Padding;
-import io.bwbroker.raft.replica.GroupMessage.PaddingRequest;
 import io.bwbroker.raft.replica.GroupMessage.Request;
 import io.bwbroker.raft.replica.GroupMessage.Response;
 import io.bwbroker.raft.replica.GroupMessage.TermEnds;
 import io.bwbroker.raft.replica.GroupMessage.TransferProgress;
+import io.bwbroker.raft.replica.GroupMessage.UplinkReport;
+import io.bwbroker.raft.replica.GroupMessage.UplinkRequest;
 import org.apache.kafka.common.message.EndQuorumEpochRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -43,6 +42,7 @@ record MessageRouter(
         HealthMonitor healthMonitor,
         HealthReporter healthReporter,
         UplinkMonitor uplinkMonitor,
+        UplinkTester uplinkTester,
         LossCounters lossCounters,
         TermHistory termHistory,
         FetchScheduler fetches,
@@ -88,9 +88,7 @@ record MessageRouter(
         if (header.leading() || quorum.isLeader()) {
             clock.recordPeerLag(header.lagMs());
         }
-        if (senderIndex == engine.getFollowedIndex()) {
-            uplinkMonitor.handleMessageOfLeader(senderIndex, header);
-        }
+        uplinkMonitor.handleMessage(senderIndex);
         // A pattern switch is slow without the C2 compiler.
         if (message instanceof Request request) {
             handleRequest(senderIndex, request, senderDiskLost ? DiskState.LOST : header.diskState());
@@ -129,34 +127,31 @@ record MessageRouter(
                     >= forks.createReport().position().offset()) {
                 proposer.reportLeader(live.term());
             }
-        } else if (message instanceof TransferProgress) {
+        } else if (message instanceof TransferProgress progress) {
+            if (progress.stalled() && isLeaderOrFollowerOf(senderIndex)) {
+                clock.expectPacketBursts();
+            }
             exporter.extendDeadlines(senderIndex);
             transfer.recordProgress(senderIndex);
-            recordFollowerContact(senderIndex, header);
-        } else if (message instanceof KeepAlive) {
-            recordFollowerContact(senderIndex, header);
-            if (isFollowedLeader(senderIndex, header)) {
-                engine.restartFetchTimeout();
-            }
-        } else if (message instanceof PaddingRequest request) {
-            uplinkMonitor.handlePaddingRequest(senderIndex, request);
-        } else if (message instanceof Padding padding) {
-            uplinkMonitor.handlePadding(senderIndex, padding);
-        } else if (message instanceof FasterMember report) {
+            recordContact(senderIndex, header);
+        } else if (message instanceof KeepAlive || message instanceof GroupMessage.Padding) {
+            recordContact(senderIndex, header);
+        } else if (message instanceof UplinkRequest request) {
+            uplinkTester.handleRequest(senderIndex, request);
+        } else if (message instanceof UplinkReport report) {
             uplinkMonitor.handleReport(senderIndex, header, report);
         }
     }
 
-    private void recordFollowerContact(int senderIndex, MessageHeader header) {
-        if (quorum.isLeader()
+    /** Restarts the timeout for a member whose fetch or response is delayed by a slow connection or a long turn. */
+    private void recordContact(int senderIndex, MessageHeader header) {
+        if (engine.getFollowedIndex() == senderIndex && header.leading()) {
+            engine.restartFetchTimeout();
+        } else if (quorum.isLeader()
                 && header.term() == quorum.epoch()
                 && countsTowardMajority(senderIndex, header.diskState())) {
             engine.recordFollowerContact(senderIndex);
         }
-    }
-
-    private boolean isFollowedLeader(int memberIndex, MessageHeader header) {
-        return engine.getFollowedIndex() == memberIndex && header.leading();
     }
 
     /** {@code termEnds} precedes a snapshot, which would replace this member's log. */
@@ -183,10 +178,23 @@ record MessageRouter(
     @Override
     public void handlePartialMessage(int senderIndex) {
         MessageHeader header = links.getLastHeader(senderIndex);
-        if (header != null && isFollowedLeader(senderIndex, header)) {
-            engine.restartFetchTimeout();
+        if (header != null) {
+            recordContact(senderIndex, header);
         }
         importer.handlePartialMessage(senderIndex);
+        maintenance.requestRun();
+    }
+
+    @Override
+    public void handleStalledMessage(int senderIndex) {
+        if (isLeaderOrFollowerOf(senderIndex)) {
+            clock.expectPacketBursts();
+            links.sendMessage(senderIndex, new TransferProgress(/* stalled= */ true));
+        }
+    }
+
+    private boolean isLeaderOrFollowerOf(int memberIndex) {
+        return quorum.isLeader() || engine.getFollowedIndex() == memberIndex;
     }
 
     @Override
@@ -196,6 +204,8 @@ record MessageRouter(
         elections.handleDisconnect(memberIndex);
         unanimousElection.handleDisconnect(memberIndex);
         transfer.handleDisconnect(memberIndex);
+        uplinkMonitor.handleDisconnect(memberIndex);
+        uplinkTester.handleDisconnect(memberIndex);
         barriers.clearBarrier(memberIndex);
         exporter.cancelExports(memberIndex);
         importer.handleSourceFailure(memberIndex);

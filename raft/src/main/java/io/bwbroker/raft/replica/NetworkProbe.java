@@ -7,6 +7,16 @@ import java.util.BitSet;
  * by its index in the sorted neighbour IDs. All methods run on the state thread.
  */
 public interface NetworkProbe {
+    /**
+     * The kernel's totals for the sending side of one connection.
+     *
+     * @param busyMs the time with unacknowledged data, except while the receiver's window was full
+     * @param minRoundTripMs the round-trip time without a queue
+     */
+    record SendCounters(long ackedBytes, long busyMs, long minRoundTripMs) {
+        public static final SendCounters UNKNOWN = new SendCounters(0, 0, 0);
+    }
+
     int getNeighbourCount();
 
     /** Returns the neighbours whose leader this node reaches. A follower knows that only of those that it probes. */
@@ -20,6 +30,9 @@ public interface NetworkProbe {
 
     /** Returns the mean time until a member's machine acknowledges data, or 0 if that is unknown. */
     long getRoundTripMs(int memberIndex);
+
+    /** Returns the counters of the current connection to a member, or {@link SendCounters#UNKNOWN}. */
+    SendCounters readSendCounters(int memberIndex);
 
     /** Returns true only if data to a member is known to be unacknowledged, and no acknowledgement has arrived for {@code periodMs}. */
     boolean isAckOverdue(int memberIndex, long periodMs);

@@ -39,6 +39,7 @@ public final class RaftReplica implements Replica {
     private final ElectionCoordinator elections;
     private final UnanimousElection unanimousElection;
     private final LeadershipTransfer transfer;
+    private final UplinkMonitor uplinkMonitor;
     private final DivergenceGuard divergence;
     private final ForkDetector forks;
     private final Maintenance maintenance;
@@ -80,14 +81,18 @@ public final class RaftReplica implements Replica {
         proposer = new EntryProposer(
                 environment.processorLoadPercent(), options, clock, log, engine, applier, stateMachine);
         TermHistory termHistory = new TermHistory(metadata, log);
-        fetches = new FetchScheduler(environment, options, clock, log, engine, links, applier, termHistory);
         transfer = new LeadershipTransfer(clock, log, engine, applier, guard);
+        uplinkMonitor = new UplinkMonitor(environment, clock, log, engine, links, transfer);
+        UplinkTester uplinkTester = new UplinkTester(environment, clock, engine, links);
+        fetches = new FetchScheduler(
+                environment, options, clock, log, engine, links, applier, termHistory, uplinkMonitor);
         divergence = new DivergenceGuard(metadata, log, applier);
         forks = new ForkDetector(environment, log, applier, termHistory);
         LossCounters lossCounters = new LossCounters(environment, clock, links);
         HealthMonitor healthMonitor =
                 new HealthMonitor(environment, clock, log, quorum, links, transfer, fetches, lossCounters);
-        HealthReporter healthReporter = new HealthReporter(environment, clock, log, quorum, links, lossCounters);
+        HealthReporter healthReporter =
+                new HealthReporter(environment, clock, log, quorum, links, lossCounters, uplinkMonitor);
         elections = new ElectionCoordinator(
                 environment,
                 clock,
@@ -105,7 +110,16 @@ public final class RaftReplica implements Replica {
         StoreImporter importer = new StoreImporter(environment, clock, storage, applier, engine, links);
         LostLeaderDetector lostLeaderDetector = new LostLeaderDetector(environment, options, clock, engine, links);
         maintenance = new Maintenance(
-                clock, links, guard, healthMonitor, healthReporter, lostLeaderDetector, compactor, exporter, importer);
+                clock,
+                links,
+                guard,
+                healthMonitor,
+                healthReporter,
+                uplinkTester,
+                lostLeaderDetector,
+                compactor,
+                exporter,
+                importer);
 
         links.setHandler(new MessageRouter(
                 environment,
@@ -122,7 +136,8 @@ public final class RaftReplica implements Replica {
                 forks,
                 healthMonitor,
                 healthReporter,
-                new UplinkMonitor(environment, clock, engine, links, transfer),
+                uplinkMonitor,
+                uplinkTester,
                 lossCounters,
                 termHistory,
                 fetches,
@@ -217,7 +232,8 @@ public final class RaftReplica implements Replica {
         }
         proposer.updateLeadership();
         publishStatus();
-        delayMs = Math.min(delayMs, proposer.poll(transfer.isInProgress()));
+        delayMs = Math.min(delayMs, uplinkMonitor.poll());
+        delayMs = Math.min(delayMs, proposer.poll(transfer.isInProgress() || uplinkMonitor.isPausingEntries()));
         delayMs = Math.min(delayMs, transfer.poll());
         delayMs = Math.min(delayMs, fetches.sendResponses(transfer.isInProgress()));
 

@@ -103,6 +103,11 @@ final class ReplicaClock implements Time {
         localLagMs = Math.max(localLagMs, EXPECTED_PAUSE_LAG_MS);
     }
 
+    /** Stretches the timeouts to their limit. A traffic shaper passes up to 64 KiB at once, and is then silent for their time. */
+    void expectPacketBursts() {
+        recordPeerLag(MAX_TIMEOUT_FACTOR * LAG_UNIT_MS);
+    }
+
     /** Records the lag of a member that this one waits for. */
     void recordPeerLag(int lagMs) {
         if (lagMs > peerLagMs) {

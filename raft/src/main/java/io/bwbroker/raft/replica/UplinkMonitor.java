@@ -1,196 +1,246 @@
 package io.bwbroker.raft.replica;
 
-import io.bwbroker.raft.replica.GroupMessage.FasterMember;
-import io.bwbroker.raft.replica.GroupMessage.Padding;
-import io.bwbroker.raft.replica.GroupMessage.PaddingRequest;
+import io.bwbroker.raft.log.DurableRaftLog;
+import io.bwbroker.raft.replica.GroupMessage.UplinkReport;
+import io.bwbroker.raft.replica.GroupMessage.UplinkRequest;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import org.apache.kafka.raft.QuorumState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces a leader whose uplink is throttled. A follower whose entries arrive slowly requests padding from another
- * follower. If that arrives much faster, neither its own link nor one that all members share is the cause, and it names that
- * follower to the leader. The leader hands over once no majority is left without such a report. See
- * journal/decisions/throttled-leader.md.
+ * Replaces a leader whose uplink is throttled. If its entries reach a majority only slowly, it asks a follower's {@link
+ * UplinkTester} whether that member reaches a majority much faster. If so, and the entries stay slow, it hands over. See
+ * journal/decisions/uplink-measurement.md.
  */
 final class UplinkMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(UplinkMonitor.class);
 
-    /** A message is slow if its parts arrive for this long. */
-    private static final long SLOW_MESSAGE_MS = 100;
-
-    /** TCP's slow start needs fewer round trips for the largest message, so distance alone is not slow. */
-    private static final int SLOW_ROUND_TRIP_COUNT = 8;
-
-    private static final long ROUND_TRIP_LIFETIME_MS = 60_000;
-
-    /** A comparison needs this much time of slow messages, and then requests the bytes that the leader sends in that time. */
-    private static final long SAMPLE_MS = 600;
-
+    /** A successor sends this many times faster. */
     private static final int SPEED_FACTOR = 3;
 
-    /** The padding is requested in parts, so that one part cannot occupy a slow link for a whole fetch timeout. */
-    private static final int PART_COUNT = 5;
+    /** The interval between two tests doubles within these limits, because their padding delays entries. */
+    private static final long MIN_TEST_INTERVAL_MS = 1000;
 
-    private static final int MAX_PART_BYTES = 1 << 20;
+    private static final long MAX_TEST_INTERVAL_MS = 30_000;
 
-    /** A sample of this age says nothing about the present. It also limits the rate of comparisons. */
-    private static final long LIFETIME_MS = 3000;
+    /** The request waits behind a message of the largest size. The previous release never answers it. */
+    private static final long REPORT_TIMEOUT_MS = 15_000;
 
-    /** A follower that lags reports only after two messages of the largest size. */
-    private static final long REPORT_LIFETIME_MS = 10_000;
+    /** How long a member that has handed over remembers the delay of its entries. */
+    private static final long HANDOVER_MEMORY_MS = 60_000;
 
-    private final ReplicaEnvironment environment;
+    private enum Phase {
+        MEASURING,
+        /** The leader proposes nothing, and requests the test once its log is committed. */
+        DRAINING,
+        TESTING,
+        /** The candidate is faster, unless the slow period has ended meanwhile for all members. */
+        CONFIRMING
+    }
+
+    private final NetworkProbe probe;
     private final ReplicaClock clock;
+    private final DurableRaftLog log;
     private final RaftEngine engine;
+    private final QuorumState quorum;
     private final MemberLinks links;
     private final LeadershipTransfer transfer;
+    private final int requiredFollowerCount;
+    private final ThroughputMeter[] meters;
+    private final BitSet testedMembers = new BitSet();
 
-    /** The leader's record of each follower's latest report. */
-    private final long[] reportTimesMs;
+    /** The term that the meters and the following fields describe. */
+    private int term = -1;
 
-    /** The member that each follower's latest report names. */
-    private final int[] reportedIndexes;
+    private Phase phase = Phase.MEASURING;
+    private long phaseDeadlineMs;
+    private int candidateIndex;
+    private UplinkRequest request = new UplinkRequest(0, 0);
+    private long pauseDeadlineMs;
+    private long testIntervalMs;
+    private long nextTestMs;
 
-    /** The least round-trip time to the leader of {@code roundTripTerm}, which is the one without a queue. */
-    private long minRoundTripMs;
-
-    private int roundTripTerm = -1;
-    private long minRoundTripExpiryMs;
-    private long nextRoundTripReadMs;
-
-    private long sampleEndMs;
-    private long sampleDurationMs;
-    private long sampleBytes;
-
-    private int comparedIndex;
-    private int comparedTerm;
-    private long comparisonStartMs;
-    private int partBytes;
-    private int missingPartCount;
+    private int handoverDelayMs;
+    private long handoverTimeMs;
 
     UplinkMonitor(
             ReplicaEnvironment environment,
             ReplicaClock clock,
+            DurableRaftLog log,
             RaftEngine engine,
             MemberLinks links,
             LeadershipTransfer transfer) {
-        this.environment = environment;
+        this.probe = environment.networkProbe();
         this.clock = clock;
+        this.log = log;
         this.engine = engine;
+        this.quorum = engine.getQuorum();
         this.links = links;
         this.transfer = transfer;
-        reportTimesMs = new long[environment.memberCount()];
-        reportedIndexes = new int[environment.memberCount()];
+        requiredFollowerCount = environment.getMajorityCount() - 1;
+        meters = new ThroughputMeter[environment.memberCount()];
+        Arrays.setAll(meters, _ -> new ThroughputMeter());
     }
 
-    /** Is called for every whole message of the leader that this member follows. */
-    void handleMessageOfLeader(int leaderIndex, MessageHeader header) {
+    /** Is called before the leader sends {@code byteCount} bytes of entries to a follower. */
+    void recordEntries(int memberIndex, int byteCount) {
+        if (byteCount < ThroughputMeter.MIN_MESSAGE_BYTES) {
+            return;
+        }
+        if (term != quorum.epoch()) {
+            term = quorum.epoch();
+            phase = Phase.MEASURING;
+            pauseDeadlineMs = 0;
+            nextTestMs = 0;
+            testedMembers.clear();
+            Arrays.setAll(meters, _ -> new ThroughputMeter());
+        }
+        meters[memberIndex].beginMessage(
+                byteCount, probe.readSendCounters(memberIndex), links.getSentCount(memberIndex));
+    }
+
+    /** Is called for every message. A follower sends several a second while entries are arriving. */
+    void handleMessage(int senderIndex) {
+        ThroughputMeter meter = meters[senderIndex];
+        if (meter.hasMessageInTransit()
+                && isLeadingTerm()
+                && meter.recordProgress(
+                        probe.readSendCounters(senderIndex), links.getSentCount(senderIndex), clock.getElapsedMs())
+                && !transfer.isInProgress()) {
+            handleSlowMessage();
+        }
+    }
+
+    void handleDisconnect(int memberIndex) {
+        meters[memberIndex] = new ThroughputMeter();
+        if (phase != Phase.MEASURING && memberIndex == candidateIndex) {
+            endTest(Phase.MEASURING);
+        }
+    }
+
+    void handleReport(int senderIndex, MessageHeader header, UplinkReport report) {
+        if (phase != Phase.TESTING || senderIndex != candidateIndex || header.term() != term) {
+            return;
+        }
+        endTest(report.passed() ? Phase.CONFIRMING : Phase.MEASURING);
+        for (ThroughputMeter meter : meters) {
+            meter.limitSample(ThroughputMeter.SAMPLE_MS / 2);
+        }
+    }
+
+    /** Returns whether the leader must not propose now. */
+    boolean isPausingEntries() {
+        return isLeadingTerm() && (phase == Phase.DRAINING || clock.getElapsedMs() < pauseDeadlineMs);
+    }
+
+    /** Returns how long an entry took when this member handed over, or 0 unless that was recently. */
+    int getRecentEntryDelayMs() {
+        return clock.getElapsedMs() - handoverTimeMs < HANDOVER_MEMORY_MS ? handoverDelayMs : 0;
+    }
+
+    /** Returns the delay until more work is due. */
+    long poll() {
+        if (phase == Phase.MEASURING || !isLeadingTerm()) {
+            return ReplicaClock.NO_DEADLINE_MS;
+        }
         long nowMs = clock.getElapsedMs();
-        updateRoundTrip(leaderIndex, header.term());
-        long durationMs = links.getLastMessageDurationMs(leaderIndex);
-        // A process that stalls also sends and reads slowly.
-        if (durationMs < Math.max(SLOW_MESSAGE_MS, SLOW_ROUND_TRIP_COUNT * minRoundTripMs)
-                || Math.max(header.lagMs(), clock.getLocalLagMs()) >= ReplicaClock.LAG_UNIT_MS) {
-            return;
+        if (phase == Phase.DRAINING) {
+            if (engine.getHighWatermark() >= log.endOffset().offset()) {
+                requestTest();
+                long roundTripMs = probe.readSendCounters(candidateIndex).minRoundTripMs();
+                pauseDeadlineMs =
+                        nowMs + clock.toElapsedDelayMs(UplinkTester.computeTimeoutMs(roundTripMs) + roundTripMs);
+            }
+        } else if (nowMs >= phaseDeadlineMs) {
+            endTest(Phase.MEASURING);
         }
-        if (nowMs - durationMs - sampleEndMs > LIFETIME_MS) {
-            clearSample();
-        }
-        sampleEndMs = nowMs;
-        // One message may have waited for a retransmission, so it is never a whole sample.
-        boolean isFirst = sampleBytes == 0;
-        sampleDurationMs += durationMs;
-        sampleBytes += links.getLastMessageBytes(leaderIndex);
-        if (!isFirst && sampleDurationMs >= SAMPLE_MS && nowMs - comparisonStartMs >= LIFETIME_MS) {
-            startComparison(leaderIndex);
-            clearSample();
-        }
+        return nowMs < pauseDeadlineMs ? pauseDeadlineMs - nowMs : ReplicaClock.NO_DEADLINE_MS;
     }
 
-    private void updateRoundTrip(int leaderIndex, int term) {
+    private boolean isLeadingTerm() {
+        return quorum.isLeader() && term == quorum.epoch();
+    }
+
+    private void handleSlowMessage() {
         long nowMs = clock.getElapsedMs();
-        if (nowMs >= nextRoundTripReadMs || term != roundTripTerm) {
-            nextRoundTripReadMs = nowMs + LIFETIME_MS;
-            long roundTripMs = environment.networkProbe().getRoundTripMs(leaderIndex);
-            if (roundTripMs <= minRoundTripMs || nowMs >= minRoundTripExpiryMs || term != roundTripTerm) {
-                minRoundTripMs = roundTripMs;
-                minRoundTripExpiryMs = nowMs + ROUND_TRIP_LIFETIME_MS;
-                roundTripTerm = term;
-            }
-        }
-    }
-
-    private void clearSample() {
-        sampleDurationMs = 0;
-        sampleBytes = 0;
-    }
-
-    private void startComparison(int leaderIndex) {
-        int memberCount = environment.memberCount();
-        // Every follower may have had an equal share of the leader's uplink.
-        long byteCount = sampleBytes * (memberCount - 1) * SAMPLE_MS / sampleDurationMs / PART_COUNT;
-        for (int step = 1; step <= memberCount && byteCount <= MAX_PART_BYTES; step++) {
-            int index = (comparedIndex + step) % memberCount;
-            if (index != leaderIndex && links.isConnected(index)) {
-                comparedIndex = index;
-                comparedTerm = engine.getQuorum().epoch();
-                comparisonStartMs = clock.getElapsedMs();
-                partBytes = (int) byteCount;
-                missingPartCount = PART_COUNT;
-                links.sendMessage(index, new PaddingRequest(partBytes));
-                return;
-            }
-        }
-    }
-
-    void handlePaddingRequest(int senderIndex, PaddingRequest request) {
-        links.sendMessage(senderIndex, new Padding(Math.clamp(request.byteCount(), 0, MAX_PART_BYTES)));
-    }
-
-    void handlePadding(int senderIndex, Padding padding) {
-        if (senderIndex != comparedIndex
-                || padding.byteCount() != partBytes
-                || comparedTerm != engine.getQuorum().epoch()
-                || engine.getFollowedIndex() < 0
-                || clock.getElapsedMs() - comparisonStartMs > SAMPLE_MS / SPEED_FACTOR) {
+        int[] fastestFirst = IntStream.range(0, meters.length)
+                .filter(links::isVoterConnected)
+                .boxed()
+                .sorted(Comparator.comparingDouble(index -> -meters[index].getBytesPerMs(nowMs)))
+                .mapToInt(Integer::intValue)
+                .toArray();
+        if (fastestFirst.length < requiredFollowerCount) {
             return;
         }
-        if (--missingPartCount > 0) {
-            links.sendMessage(senderIndex, new PaddingRequest(partBytes));
-        } else {
-            links.sendMessage(engine.getFollowedIndex(), new FasterMember(senderIndex));
-        }
-    }
-
-    void handleReport(int senderIndex, MessageHeader header, FasterMember report) {
-        if (!engine.getQuorum().isLeader()
-                || header.term() != engine.getQuorum().epoch()
-                || report.memberIndex() < 0
-                || report.memberIndex() >= reportTimesMs.length) {
+        // This follower completes the majority, so its connection limits the commits.
+        int limitingIndex = fastestFirst[requiredFollowerCount - 1];
+        double bytesPerMs = meters[limitingIndex].getBytesPerMs(nowMs);
+        if (Double.isInfinite(bytesPerMs)) {
             return;
         }
-        reportTimesMs[senderIndex] = clock.getElapsedMs();
-        reportedIndexes[senderIndex] = report.memberIndex();
-        int servedCount = 1;
-        int successorIndex = -1;
-        for (int index = 0; index < reportTimesMs.length; index++) {
-            if (clock.getElapsedMs() - reportTimesMs[index] > REPORT_LIFETIME_MS) {
-                servedCount += links.isConnected(index) ? 1 : 0;
-            } else if (findLogOffset(reportedIndexes[index]) > findLogOffset(successorIndex)) {
-                successorIndex = reportedIndexes[index];
+        int entryDelayMs = (int) (meters[limitingIndex].getLastSlowMessageBytes() / bytesPerMs);
+        if (phase == Phase.CONFIRMING) {
+            LOGGER.warn(
+                    "Handing leadership to member {}, whose uplink is much faster than this node's {} kbit/s",
+                    candidateIndex,
+                    Math.round(bytesPerMs * Byte.SIZE));
+            phase = Phase.MEASURING;
+            handoverDelayMs = entryDelayMs;
+            handoverTimeMs = nowMs;
+            transfer.beginTransfer(candidateIndex);
+        } else if (phase == Phase.MEASURING && nowMs >= nextTestMs && selectCandidate(fastestFirst)) {
+            boolean isRepeated = nowMs - nextTestMs < ThroughputMeter.LIFETIME_MS;
+            testIntervalMs = isRepeated ? Math.min(2 * testIntervalMs, MAX_TEST_INTERVAL_MS) : MIN_TEST_INTERVAL_MS;
+            // The candidate's distance must not cost what its throughput gains.
+            long maxRoundTripMs = probe.readSendCounters(limitingIndex).minRoundTripMs() + entryDelayMs / 2;
+            request = new UplinkRequest((int) (SPEED_FACTOR * bytesPerMs + 1), (int) maxRoundTripMs);
+            if (fastestFirst.length > requiredFollowerCount) {
+                requestTest();
+            } else {
+                // The candidate needs this member for its majority, and entries would delay its TCP acknowledgements.
+                phase = Phase.DRAINING;
             }
-        }
-        if (servedCount < environment.getMajorityCount() && successorIndex >= 0 && !transfer.isInProgress()) {
-            LOGGER.warn("Handing leadership to member {}, whose uplink is much faster", successorIndex);
-            Arrays.fill(reportTimesMs, 0);
-            transfer.beginTransfer(successorIndex);
         }
     }
 
-    /** Returns the end of the log of a possible successor, which must catch up over the slow uplink, or else -1. */
+    /** Takes the followers in turn, and first the one that has the least to catch up. Returns whether there is one. */
+    private boolean selectCandidate(int[] followerIndexes) {
+        candidateIndex = Arrays.stream(followerIndexes)
+                .filter(index -> findLogOffset(index) >= 0)
+                .boxed()
+                .max(Comparator.<Integer, Boolean>comparing(index -> !testedMembers.get(index))
+                        .thenComparingLong(this::findLogOffset))
+                .orElse(-1);
+        if (candidateIndex < 0) {
+            return false;
+        }
+        if (testedMembers.get(candidateIndex)) {
+            testedMembers.clear();
+        }
+        testedMembers.set(candidateIndex);
+        return true;
+    }
+
+    private void requestTest() {
+        phase = Phase.TESTING;
+        phaseDeadlineMs = clock.getElapsedMs() + REPORT_TIMEOUT_MS;
+        links.sendMessage(candidateIndex, request);
+    }
+
+    private void endTest(Phase nextPhase) {
+        phase = nextPhase;
+        phaseDeadlineMs = clock.getElapsedMs() + ThroughputMeter.LIFETIME_MS;
+        pauseDeadlineMs = 0;
+        nextTestMs = clock.getElapsedMs() + testIntervalMs;
+    }
+
+    /** Returns the end of the log of a possible successor, or else -1. */
     private long findLogOffset(int memberIndex) {
-        MessageHeader header = memberIndex < 0 ? null : links.getLastHeader(memberIndex);
+        MessageHeader header = links.getLastHeader(memberIndex);
         return header != null && header.canSucceedLeader()
                 ? header.records().get(memberIndex).logOffset()
                 : -1;

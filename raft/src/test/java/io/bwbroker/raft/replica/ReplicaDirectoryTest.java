@@ -50,6 +50,11 @@ class ReplicaDirectoryTest {
         }
 
         @Override
+        public SendCounters readSendCounters(int memberIndex) {
+            return SendCounters.UNKNOWN;
+        }
+
+        @Override
         public boolean isAckOverdue(int memberIndex, long periodMs) {
             return false;
         }

@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -257,15 +258,29 @@ public final class SimulatedGroup<M extends StateMachine> {
     }
 
     void setRoundTripMs(long roundTripMs) {
-        network.setRoundTripMs(roundTripMs);
+        setRoundTripMs(roundTripMs, (_, _) -> true);
+    }
+
+    /** {@code isSelected} must be symmetric. */
+    void setRoundTripMs(long roundTripMs, BiPredicate<Integer, Integer> isSelected) {
+        forEachConnection(isSelected, (fromIndex, toIndex) -> network.setRoundTripMs(fromIndex, toIndex, roundTripMs));
+    }
+
+    /** Sets how many bytes of a long message arrive together. The default is a whole TLS record. */
+    void setPartBytes(int partBytes) {
+        network.setPartBytes(partBytes);
     }
 
     /** Limits the connections that {@code isLimited} selects by their sender and receiver. */
     void setBandwidthKbps(long kbps, BiPredicate<Integer, Integer> isLimited) {
+        forEachConnection(isLimited, (fromIndex, toIndex) -> network.setBandwidthKbps(fromIndex, toIndex, kbps));
+    }
+
+    private void forEachConnection(BiPredicate<Integer, Integer> isSelected, BiConsumer<Integer, Integer> action) {
         for (int fromIndex = 0; fromIndex < getMemberCount(); fromIndex++) {
             for (int toIndex = 0; toIndex < getMemberCount(); toIndex++) {
-                if (isLimited.test(fromIndex, toIndex)) {
-                    network.setBandwidthKbps(fromIndex, toIndex, kbps);
+                if (isSelected.test(fromIndex, toIndex)) {
+                    action.accept(fromIndex, toIndex);
                 }
             }
         }

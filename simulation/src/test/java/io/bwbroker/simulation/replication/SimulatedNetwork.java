@@ -1,6 +1,7 @@
 package io.bwbroker.simulation.replication;
 
 import io.bwbroker.raft.replica.GroupTransport;
+import io.bwbroker.raft.replica.NetworkProbe.SendCounters;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -14,6 +15,10 @@ final class SimulatedNetwork {
     private static final long RETRY_NANOS = 100_000_000;
     private static final long RETRANSMIT_NANOS = 200_000_000;
     private static final int TLS_RECORD_BYTES = 16 << 10;
+    private static final int INITIAL_WINDOW_BYTES = 14_480;
+    /** The longest wait of an acknowledgement behind the data of the opposite direction. */
+    private static final long MAX_QUEUE_NANOS = 300_000_000;
+
     private static final long DELAYED_ACK_MS = 40;
     private static final long MIN_LATENCY_NANOS = 50_000;
     private static final long MAX_LATENCY_NANOS = 400_000;
@@ -26,8 +31,9 @@ final class SimulatedNetwork {
     private final double[] inboundLossRates;
     private final long[][] retransmitCounts;
     private final long[][] nanosPerByte;
+    private final long[][] roundTripsMs;
     private long messageCount;
-    private long roundTripMs;
+    private int partBytes = TLS_RECORD_BYTES;
 
     SimulatedNetwork(int memberCount, Scheduler scheduler, Random random) {
         this.scheduler = scheduler;
@@ -37,6 +43,7 @@ final class SimulatedNetwork {
         lossRates = new double[memberCount];
         inboundLossRates = new double[memberCount];
         nanosPerByte = new long[memberCount][memberCount];
+        roundTripsMs = new long[memberCount][memberCount];
         retransmitCounts = new long[memberCount][memberCount];
     }
 
@@ -60,23 +67,32 @@ final class SimulatedNetwork {
         return retransmitCounts[fromIndex][toIndex];
     }
 
-    /** Adds {@code value} to the round trip between any two members. */
-    void setRoundTripMs(long value) {
-        roundTripMs = value;
+    /** Adds {@code value} to the round trip between two members. */
+    void setRoundTripMs(int fromIndex, int toIndex, long value) {
+        roundTripsMs[fromIndex][toIndex] = value;
+    }
+
+    void setPartBytes(int value) {
+        partBytes = value;
     }
 
     void setBandwidthKbps(int fromIndex, int toIndex, long kbps) {
         nanosPerByte[fromIndex][toIndex] = 8_000_000 / kbps;
     }
 
-    long getRoundTripMs() {
-        return roundTripMs;
+    long getRoundTripMs(int fromIndex, int toIndex) {
+        return roundTripsMs[fromIndex][toIndex];
+    }
+
+    SendCounters readSendCounters(int fromIndex, int toIndex) {
+        Socket socket = endpoints[fromIndex].sockets[toIndex];
+        return socket == null ? SendCounters.UNKNOWN : socket.counters.read(getRoundTripMs(fromIndex, toIndex));
     }
 
     /** Returns whether data sent {@code periodMs} ago is unacknowledged. The kernel of a paused process acknowledges it. */
     boolean isAckOverdue(int fromIndex, int toIndex, long periodMs) {
         Socket socket = endpoints[fromIndex].sockets[toIndex];
-        return periodMs < roundTripMs + DELAYED_ACK_MS
+        return periodMs < roundTripsMs[fromIndex][toIndex] + DELAYED_ACK_MS
                 || blocked[fromIndex][toIndex]
                 || blocked[toIndex][fromIndex]
                 || (socket != null && socket.retransmitTimeNanos > scheduler.getNowNanos());
@@ -153,14 +169,15 @@ final class SimulatedNetwork {
                 ByteBuffer copy =
                         ByteBuffer.allocate(message.remaining()).put(message).flip();
                 int remainingBytes = copy.remaining();
-                for (;
-                        socket.getNanosPerByte() > 0 && remainingBytes > TLS_RECORD_BYTES;
-                        remainingBytes -= TLS_RECORD_BYTES) {
-                    socket.addBusyTime(TLS_RECORD_BYTES);
-                    socket.transmit(socket.peer::receivePart);
+                socket.restartSlowStartIfIdle(remainingBytes);
+                boolean arrivesInParts = socket.getNanosPerByte() > 0 || socket.getRoundTripNanos() > 0;
+                // The kernel sends the first record before it has the next one.
+                int byteCount = Math.min(partBytes, TLS_RECORD_BYTES);
+                for (; arrivesInParts && remainingBytes > byteCount; byteCount = partBytes) {
+                    socket.transmitData(byteCount, /* isLastPart= */ false, socket.peer::receivePart);
+                    remainingBytes -= byteCount;
                 }
-                socket.addBusyTime(remainingBytes);
-                socket.transmit(() -> socket.peer.receive(copy));
+                socket.transmitData(remainingBytes, /* isLastPart= */ true, () -> socket.peer.receive(copy));
             }
         }
 
@@ -189,6 +206,10 @@ final class SimulatedNetwork {
         long retransmitTimeNanos;
 
         long busyUntilNanos;
+        long slowStartNanos;
+        long slowStartBytes;
+        long lastLongMessageEndNanos;
+        final SimulatedSendCounters counters = new SimulatedSendCounters(scheduler);
 
         Socket(Endpoint owner, int peerIndex) {
             this.owner = owner;
@@ -230,8 +251,41 @@ final class SimulatedNetwork {
             }
         }
 
-        void addBusyTime(int byteCount) {
-            busyUntilNanos = Math.max(busyUntilNanos, scheduler.getNowNanos()) + byteCount * getNanosPerByte();
+        /** Short messages do not keep the congestion window open. */
+        void restartSlowStartIfIdle(int messageBytes) {
+            long nowNanos = scheduler.getNowNanos();
+            if (nowNanos > lastLongMessageEndNanos + getRoundTripNanos() + RETRANSMIT_NANOS) {
+                slowStartNanos = nowNanos;
+                slowStartBytes = 0;
+            }
+            if (messageBytes > INITIAL_WINDOW_BYTES) {
+                lastLongMessageEndNanos = nowNanos;
+            }
+        }
+
+        void transmitData(int byteCount, boolean isLastPart, Runnable delivery) {
+            slowStartBytes += byteCount;
+            int roundIndex = 63 - Long.numberOfLeadingZeros(slowStartBytes / INITIAL_WINDOW_BYTES + 1);
+            long windowOpenNanos = slowStartNanos + roundIndex * getRoundTripNanos();
+            busyUntilNanos = Math.max(Math.max(busyUntilNanos, windowOpenNanos), scheduler.getNowNanos())
+                    + byteCount * getNanosPerByte();
+            if (!isLastPart) {
+                lastLongMessageEndNanos = busyUntilNanos;
+            }
+            counters.recordSend();
+            transmit(() -> {
+                long queueNanos = peer.getNanosPerByte() == 0 ? 0 : peer.busyUntilNanos - scheduler.getNowNanos();
+                // The acknowledgement of a message's end waits for data of the opposite direction.
+                long delayNanos = isLastPart ? DELAYED_ACK_MS * 1_000_000 : 0;
+                counters.recordArrival(
+                        byteCount, getRoundTripNanos() / 2 + Math.clamp(queueNanos, 0, MAX_QUEUE_NANOS), delayNanos);
+                delivery.run();
+            });
+            peer.counters.sendDelayedAcks();
+        }
+
+        long getRoundTripNanos() {
+            return roundTripsMs[owner.process.getIndex()][peerIndex] * 1_000_000;
         }
 
         long getNanosPerByte() {
@@ -251,7 +305,7 @@ final class SimulatedNetwork {
             }
             long stallNanos = Math.max(0, Math.max(retransmitTimeNanos, busyUntilNanos) - scheduler.getNowNanos());
             scheduler.scheduleTask(
-                    stallNanos + roundTripMs * 500_000 + random.nextLong(MIN_LATENCY_NANOS, MAX_LATENCY_NANOS),
+                    stallNanos + getRoundTripNanos() / 2 + random.nextLong(MIN_LATENCY_NANOS, MAX_LATENCY_NANOS),
                     this::deliverNext);
         }
 

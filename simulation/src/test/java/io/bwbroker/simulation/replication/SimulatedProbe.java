@@ -57,7 +57,12 @@ public final class SimulatedProbe implements NetworkProbe {
 
     @Override
     public long getRoundTripMs(int memberIndex) {
-        return network.getRoundTripMs();
+        return network.getRoundTripMs(localIndex, memberIndex);
+    }
+
+    @Override
+    public SendCounters readSendCounters(int memberIndex) {
+        return network.readSendCounters(localIndex, memberIndex);
     }
 
     @Override
