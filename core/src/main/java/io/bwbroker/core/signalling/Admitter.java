@@ -123,7 +123,7 @@ record Admitter(
                 .findFirst()
                 .ifPresent(linkId -> signal.setRefusal(
                         local.createRefusal(Refusal.Reason.TIMEOUT, "").setLink(linkId)));
-        return signal.setTransient(!isBlockedByStalledHolds(allocation))
+        return signal.setTransient(!isBlockedByStalledHolds(local, allocation))
                 .setMayWait(local.context().hasSiblings()
                         && (!(evaluateAttempt(local) instanceof Verdict.Admissible admissible)
                                 || new GroupContention(state, local, admissible).mayWait()))
@@ -138,17 +138,13 @@ record Admitter(
                 .build();
     }
 
-    private boolean isBlockedByStalledHolds(Allocation allocation) {
+    private boolean isBlockedByStalledHolds(LocalAttempt local, Allocation allocation) {
         return participations
                         .streamStalled()
                         .anyMatch(other -> ContentionQueue.overlaps(allocation, other.hold.toAllocation()))
-                && !state.getLinks()
-                        .hasFreeCapacity(
-                                allocation,
-                                participations
-                                        .streamRecent()
-                                        .map(other -> other.hold.toAllocation())
-                                        .toList());
+                && areRulesReady()
+                && evaluateAttempt(local) instanceof Verdict.Admissible admissible
+                && !new GroupContention(state, local, admissible).fitsWithout(participations.streamRecent());
     }
 
     private Verdict.Admissible addReplacement(LocalAttempt local, Verdict.Admissible verdict, Hold old) {

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Classifies the holds in the way of a group's member. Its siblings never go away, and an older request must not be waited for. */
@@ -47,6 +48,22 @@ record GroupContention(DomainState state, LocalAttempt local, Verdict.Admissible
         return state.getLinks().hasFreeCapacity(verdict.allocation(), listOwnCorrections());
     }
 
+    /** Returns whether the attempt fits once the holds of {@code ending} are gone, apart from its siblings. It need not belong to a group. */
+    boolean fitsWithout(Stream<Participation> ending) {
+        Predicate<Attempt> isSibling = createSiblingFilter(local);
+        List<Allocation> ignored = listOwnCorrections();
+        ending.filter(other -> !isSibling.test(other.local.attempt()))
+                .forEach(other -> ignored.add(other.hold.toAllocation()));
+        return state.getLinks().hasFreeCapacity(verdict.allocation(), ignored);
+    }
+
+    /** Returns a filter for the attempts that {@code local} lists as the held members of its group. */
+    static Predicate<Attempt> createSiblingFilter(LocalAttempt local) {
+        Set<Long> sequences = Set.copyOf(local.context().getSiblings().getSequencesList());
+        return other ->
+                sequences.contains(other.getSequence()) && other.getDomains(0).equals(local.getOrigin());
+    }
+
     /** Returns the load that the attempt would share with replaced allocations and, negated, the load that its siblings plan. */
     private List<Allocation> listOwnCorrections() {
         List<Allocation> allocations = new ArrayList<>();
@@ -64,16 +81,14 @@ record GroupContention(DomainState state, LocalAttempt local, Verdict.Admissible
 
     /** Also returns {@link #listOwnCorrections}. */
     private List<Allocation> listForeignHolds(Predicate<Attempt> filter) {
-        Set<Long> siblings = Set.copyOf(local.context().getSiblings().getSequencesList());
+        Predicate<Attempt> isSibling = createSiblingFilter(local);
         List<Allocation> allocations = listOwnCorrections();
         for (Hold hold : state.getHolds().getHolds()) {
             if (!Collections.disjoint(
                     hold.getAllocation().getLinksList(), verdict.allocation().getLinksList())) {
                 Attempt other = LocalAttempt.parseStored(hold.getAttempt(), local.getDomain())
                         .attempt();
-                boolean sibling = other.getDomains(0).equals(local.attempt().getDomains(0))
-                        && siblings.contains(other.getSequence());
-                if (!sibling && filter.test(other)) {
+                if (!isSibling.test(other) && filter.test(other)) {
                     allocations.add(hold.getAllocation());
                 }
             }

@@ -11,7 +11,6 @@ import io.bwbroker.proto.PlannedHolds;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Signal;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -64,10 +63,7 @@ record HoldQuota(DomainState state, ParticipationTable participations, LocalAtte
     }
 
     private List<LoggedHold> listSiblingsAnd(Predicate<Attempt> filter) {
-        Set<Long> siblings = Set.copyOf(local.context().getSiblings().getSequencesList());
-        String origin = local.attempt().getDomains(0);
-        Predicate<Attempt> selected =
-                filter.or(other -> other.getDomains(0).equals(origin) && siblings.contains(other.getSequence()));
+        Predicate<Attempt> selected = filter.or(GroupContention.createSiblingFilter(local));
         return participations.listAll().stream()
                 .filter(participation -> usesQuota(participation) && selected.test(participation.local.attempt()))
                 .map(participation -> participation.hold)
