@@ -50,7 +50,7 @@ The model has no answer without a quorum. A domain whose old set has no quorum m
 - **Delaying every refusal after a forced resume while any neighbour is pending.** A restarted neighbour waits for the forced domain in turn, and so stays pending. Its depth shows that it only reflects the domain's own gap.
 - **Committing a group before its deposit is stored.** In seed 60 of `keepsPromisesWhileWitnessesChange` a batch was lost, and the restore returned only the member that crosses a border. A group with a member within the origin now waits for the witnesses before its `COMMIT`.
 - **One timer of exactly 3 s for an absence.** On nodes the end of the session can be stamped a millisecond after that timer is set, and the absence was then never logged. `acceptance/test_witnesses.py` failed once so; the cause is inferred from the code. The review now repeats until it has logged every absence.
-- **Keeping the abandoned deposits only in the domain's own state.** A model reviewer restored the same backup again, and they returned. The positions now carry their range. A witness that was never told can still return them first; delaying every import until a quorum has answered would leave nothing to resume with beside a dead witness.
+- **Keeping the abandoned deposits only in the domain's own state.** A model reviewer restored the same backup again, and they returned. The positions now carry their range. A witness that was never told can still return them first; delaying every import until a quorum has answered would leave nothing to resume with beside a dead witness. [Staging](../bugs/recovery/witness-9-abandoned-deposits-return.md) solved both.
 
 ## Limits
 

@@ -12,7 +12,7 @@ It ran only the tests that this page says it ran. Of the new console tests it re
 | `DepositTest.neighbourStoresDepositsUpToItsQuota` | No successor restarted the witness. | `WitnessWindowTest.windowStaysBoundedAcrossARestartOfTheWitness` passes. |
 
 Running the deleted `laggingNeighbourGetsTheRecoveredDeposits` on the new code showed a bug. A second restore from the same backup took back the deposits that `--abandon-deposits` had given up,
-and one displaced a reservation that had been confirmed since. `WitnessTest.abandonedDepositStaysAbandonedAfterAFurtherRestore` covers the fix. The remainder is the known issue witness-9.
+and one displaced a reservation that had been confirmed since. `WitnessTest.abandonedDepositStaysAbandonedAfterAFurtherRestore` covers the fix. The remainder was [witness-9](../bugs/recovery/witness-9-abandoned-deposits-return.md).
 
 ## Weaker, and left so
 

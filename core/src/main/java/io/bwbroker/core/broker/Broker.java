@@ -549,11 +549,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void resumeAdmission(String actor, ResumeOptions resumeOptions, Consumer<Reply<RecoveryReport>> callback) {
-        handleCall(callback, (leader, call) -> {
-            leader.recovery.resumeAdmission(actor, resumeOptions);
-            leader.recovery.runWhenResumed(
-                    () -> call.completeAfterBarrier(new Reply.Success<>(leader.recovery.createReport())));
-        });
+        handleCall(callback, (leader, call) -> leader.recovery.resumeAdmission(actor, resumeOptions, call));
     }
 
     @Override

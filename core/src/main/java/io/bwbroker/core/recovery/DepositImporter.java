@@ -314,6 +314,11 @@ record DepositImporter(
         }
     }
 
+    /** Returns whether this domain has sealed {@code sealed}, and lacks it. */
+    boolean isLost(DepositChunk sealed) {
+        return findChunk(sealed.getId()) == null && sealer.openDeposit(sealed) != null;
+    }
+
     private @Nullable DepositChunk findChunk(long id) {
         return log.find(StoreKeys.createDepositKey("", id), DepositChunk.parser());
     }

@@ -1,6 +1,7 @@
 package io.bwbroker.core.recovery;
 
 import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
@@ -18,6 +19,8 @@ import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BlockedLink;
 import io.bwbroker.proto.BorderRecord;
+import io.bwbroker.proto.DepositChunk;
+import io.bwbroker.proto.DepositRange;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.RecoveryChange;
 import io.bwbroker.proto.RecoveryState;
@@ -25,12 +28,14 @@ import io.bwbroker.proto.ScanPage;
 import io.bwbroker.proto.ScanProgress;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +54,7 @@ final class DomainRecovery {
     private final RecordImporter importer;
     private final DepositImporter deposits;
     private final DeferredRecords deferred;
+    private final StagedDeposits staged;
     private final NeighbourDirectory directory;
     private final MissingDeposits missingDeposits;
     private final StartupGate gate;
@@ -57,7 +63,12 @@ final class DomainRecovery {
     private final Map<String, NeighbourScan> scansByNeighbour = new TreeMap<>();
     private final SequencedMap<String, ScanPage> receivedPages = new LinkedHashMap<>();
     private final List<Runnable> admissionActions = new ArrayList<>();
+    /** The neighbours whose scan has passed the deposits, which come first. */
+    private final Set<String> depositsReturnedIds = new HashSet<>();
+
     private int replicatingPageCount;
+    /** The calls of {@link #prepareResume} that have not run their action yet. */
+    private int resumingCallCount;
 
     /** {@code progressListener} runs whenever records may have been imported, or the state may have changed. */
     DomainRecovery(
@@ -82,8 +93,10 @@ final class DomainRecovery {
         this.importer = importer;
         this.deposits = deposits;
         this.progressListener = progressListener;
-        missingDeposits = new MissingDeposits(log, records.sealer(), directory.sessions(), directory.witnesses());
         deferred = new DeferredRecords(state, reader, records, this::tryImport);
+        staged = new StagedDeposits(state, reader, this::importChunk, this::onStagedChunksImported);
+        missingDeposits =
+                new MissingDeposits(reader, records.sealer(), directory.sessions(), directory.witnesses(), staged);
         progressCheck = scheduler.createPeriodicCheck(this::checkProgress);
         getState()
                 .getScansList()
@@ -267,19 +280,30 @@ final class DomainRecovery {
         }
     }
 
-    /** @throws InvalidInputException if records or deposits are missing, and {@code options} do not give them up */
-    void resumeAdmission(String actor, ResumeOptions options) {
-        List<String> pending = listPendingNeighbours();
-        if (isSuspended() && !pending.isEmpty() && !options.force()) {
-            throw new InvalidInputException(
-                    Reply.Kind.CONFLICT,
-                    "force",
-                    "the domain has not recovered from " + pending + ", so it may sell their capacity twice");
+    /**
+     * Imports the staged chunks, and then passes the gaps in the deposits to {@code action}, which may call {@link #resumeAdmission}.
+     *
+     * @throws InvalidInputException if records or deposits are missing, and {@code options} do not give them up
+     */
+    void prepareResume(ResumeOptions options, Consumer<List<DepositRange>> action) {
+        checkResumeOptions(options);
+        resumingCallCount++;
+        staged.importChunks();
+        staged.runWhenImported(() -> missingDeposits.readGaps(getState(), gaps -> {
+            resumingCallCount--;
+            action.accept(gaps);
+        }));
+    }
+
+    /** @throws InvalidInputException as {@link #prepareResume}, which has returned {@code gaps} */
+    void resumeAdmission(String actor, ResumeOptions options, List<DepositRange> gaps) {
+        checkResumeOptions(options);
+        List<String> pending = listUnrecoveredNeighbours();
+        String loss = describeMissingDeposits();
+        if (!loss.isEmpty()) {
+            directory.witnesses().abandonDeposits(gaps);
+            environment.logEvent("deposits_abandoned", "", "by " + actor + ", although " + loss);
         }
-        if (isActive()) {
-            saveProgress();
-        }
-        abandonMissingDeposits(actor, options.abandonsDeposits());
         if (options.force()) {
             pending.forEach(neighbourId -> discardUnverifiedRecords(neighbourId, actor));
         }
@@ -296,8 +320,29 @@ final class DomainRecovery {
         checkProgress();
     }
 
-    /** @throws InvalidInputException if deposits are missing, unless {@code isPermitted} */
-    private void abandonMissingDeposits(String actor, boolean isPermitted) {
+    private void checkResumeOptions(ResumeOptions options) {
+        List<String> pending = listUnrecoveredNeighbours();
+        if (isSuspended() && !pending.isEmpty() && !options.force()) {
+            throw new InvalidInputException(
+                    Reply.Kind.CONFLICT,
+                    "force",
+                    "the domain has not recovered from " + pending + ", so it may sell their capacity twice");
+        }
+        if (isActive()) {
+            saveProgress();
+        }
+        String loss = describeMissingDeposits();
+        if (!loss.isEmpty() && !options.abandonsDeposits()) {
+            throw new InvalidInputException(
+                    Reply.Kind.CONFLICT,
+                    "abandon_deposits",
+                    loss + "; without them the domain forgets refusals, revisions, outages, credits of write-offs and"
+                            + " reservations within itself, and their retries can get other answers");
+        }
+    }
+
+    /** Returns the empty string if no deposit is missing. */
+    private String describeMissingDeposits() {
         List<String> losses = new ArrayList<>();
         if (!listUnscannedWitnesses().isEmpty()) {
             losses.add("the witnesses " + listUnscannedWitnesses() + " have not returned their deposits");
@@ -306,23 +351,19 @@ final class DomainRecovery {
             losses.add("the witnesses have dropped deposits from after the backup until "
                     + Instant.ofEpochMilli(findGapEndMs()));
         }
-        if (losses.isEmpty()) {
-            return;
-        }
-        String detail = String.join(", and ", losses);
-        if (!isPermitted) {
-            throw new InvalidInputException(
-                    Reply.Kind.CONFLICT,
-                    "abandon_deposits",
-                    detail + "; without them the domain forgets refusals, revisions, outages, credits of write-offs and"
-                            + " reservations within itself, and their retries can get other answers");
-        }
-        directory.witnesses().abandonDeposits();
-        environment.logEvent("deposits_abandoned", "", "by " + actor + ", although " + detail);
+        return String.join(", and ", losses);
     }
 
     private Set<String> listUnscannedWitnesses() {
         return isSuspended() ? directory.listAwaitedWitnesses(id -> !awaitsFirstScan(id)) : Set.of();
+    }
+
+    private boolean awaitsDeposits() {
+        return !staged.isEmpty()
+                || (isSuspended()
+                        && !directory
+                                .listAwaitedWitnesses(id -> !awaitsFirstScan(id) || depositsReturnedIds.contains(id))
+                                .isEmpty());
     }
 
     private long findGapEndMs() {
@@ -335,7 +376,11 @@ final class DomainRecovery {
                 getPhase() == RecoveryPhase.COLLECTING ? List.of() : deferred.listConflicts(areScansComplete());
         Map<String, NeighbourState> neighbours = new TreeMap<>();
         getNeighbours()
-                .forEach(id -> neighbours.put(id, isPending(id) ? getScan(id).getState() : NeighbourState.RECOVERED));
+                .forEach(id -> neighbours.put(
+                        id,
+                        hasReturnedAll(id)
+                                ? NeighbourState.RECOVERED
+                                : getScan(id).getState()));
         conflicts.forEach(
                 conflict -> neighbours.replace(conflict.neighbour(), NeighbourState.APPLYING, NeighbourState.CONFLICT));
         gate.listAwaitedNeighbours()
@@ -370,6 +415,11 @@ final class DomainRecovery {
     }
 
     private void applyNextPage() {
+        if (!staged.isEmpty() && mayImportChunks()) {
+            // The end of the last scan permits conclusions from a missing deposit, so the staged ones come first.
+            staged.importChunks();
+            return;
+        }
         if (receivedPages.isEmpty() || replicatingPageCount == MAX_REPLICATING_PAGE_COUNT) {
             return;
         }
@@ -390,8 +440,11 @@ final class DomainRecovery {
     private boolean importRecord(String neighbourId, BorderRecord received) {
         BorderRecord record = records.addMissingReceipt(received, importer.log());
         if (record.hasDepositChunk()) {
-            return directory.witnesses().isAbandoned(record.getDepositChunk())
-                    || deposits.importChunk(record.getDepositChunk(), local -> importRecord(neighbourId, local));
+            if (!mayImportChunks() && deposits.isLost(record.getDepositChunk())) {
+                staged.addChunk(neighbourId, record.getDepositChunk());
+                return true;
+            }
+            return importChunk(neighbourId, record.getDepositChunk());
         }
         if (importer.isKnown(record)) {
             return !importer.lacksUnsignedRelease(record, neighbourId);
@@ -404,7 +457,39 @@ final class DomainRecovery {
         return verified != null;
     }
 
+    private boolean importChunk(String neighbourId, DepositChunk sealed) {
+        return directory.witnesses().isAbandoned(sealed)
+                || deposits.importChunk(sealed, local -> importRecord(neighbourId, local));
+    }
+
+    /** Returns whether every neighbour has told which deposits are abandoned, or the operator goes on without it. */
+    private boolean mayImportChunks() {
+        return !isSuspended()
+                || resumingCallCount > 0
+                || listPendingNeighbours().stream()
+                        .allMatch(id ->
+                                directory.sessions().isHeard(id) || getScan(id).hasStarted());
+    }
+
+    private void onStagedChunksImported() {
+        deferred.markChanged();
+        receivedPages.keySet().forEach(_ -> scheduler.schedule(0, this::applyNextPage));
+    }
+
     private @Nullable ImportFailure tryImport(VerifiedRecord record) {
+        ByteString replacedAttempt = record.getAttemptContext().getReplacedAttempt();
+        // A deposit can show that a write-off has ended a replacement, and has the events that precede a release.
+        if ((!replacedAttempt.isEmpty() || (record.local().isOrigin() && record.isReleased())) && awaitsDeposits()) {
+            return new ImportFailure("the deposits are not recovered", /* isConflict= */ false);
+        }
+        // The deferred row of a reservation that this domain has is its release, whose event comes first.
+        if (record.local().isOrigin()
+                && !replacedAttempt.isEmpty()
+                && deferred.containsPredecessor(record)
+                && log.findAttemptRecord(replacedAttempt) != null) {
+            return new ImportFailure(
+                    "the release of the reservation that it replaces is not recovered", /* isConflict= */ false);
+        }
         return importer.importRecord(record, listUnscannedNeighbours(), standsAlone(record));
     }
 
@@ -433,6 +518,9 @@ final class DomainRecovery {
             return false;
         }
         listPendingNeighbours().forEach(neighbourId -> getScan(neighbourId).ensureRequested());
+        if (mayImportChunks()) {
+            staged.importChunks();
+        }
         if (isApplyingDeferredRecords()
                 || listPendingNeighbours().stream()
                         .noneMatch(id -> getScan(id).getState() == NeighbourState.SCANNING)) {
@@ -470,12 +558,12 @@ final class DomainRecovery {
         RecoveryState.Builder updated = getState().toBuilder().clearScans();
         for (String neighbourId : listPendingNeighbours()) {
             missingDeposits.recordDroppedChunk(neighbourId, updated);
-            NeighbourScan scan = getScan(neighbourId);
-            if (scan.isComplete() && !deferred.hasRecordsOf(neighbourId)) {
+            // The import of a staged chunk can defer a record.
+            if (getScan(neighbourId).isComplete() && !deferred.hasRecordsOf(neighbourId) && staged.isEmpty()) {
                 scansByNeighbour.remove(neighbourId);
                 updated.addRecoveredNeighbours(neighbourId);
             } else {
-                updated.addScans(scan.getProgress());
+                updated.addScans(getScan(neighbourId).getProgress());
             }
         }
         deferred.writeSummary(updated);
@@ -485,7 +573,18 @@ final class DomainRecovery {
     }
 
     private boolean areScansComplete() {
-        return listPendingNeighbours().stream().map(this::getScan).allMatch(NeighbourScan::isComplete);
+        return staged.isEmpty()
+                && listPendingNeighbours().stream().map(this::getScan).allMatch(NeighbourScan::isComplete);
+    }
+
+    /** Records that may only wait for the deposits do not count, since their cause is another neighbour. */
+    private boolean hasReturnedAll(String neighbourId) {
+        return !isPending(neighbourId)
+                || (getScan(neighbourId).isComplete() && (!deferred.hasRecordsOf(neighbourId) || awaitsDeposits()));
+    }
+
+    private List<String> listUnrecoveredNeighbours() {
+        return getNeighbours().stream().filter(id -> !hasReturnedAll(id)).toList();
     }
 
     List<String> listPendingNeighbours() {
@@ -504,7 +603,12 @@ final class DomainRecovery {
                 state,
                 reader,
                 channel,
-                record -> importRecord(progress.getNeighbour(), record),
+                record -> {
+                    if (!record.hasDepositChunk()) {
+                        depositsReturnedIds.add(progress.getNeighbour());
+                    }
+                    return importRecord(progress.getNeighbour(), record);
+                },
                 this::getDepth,
                 progress);
     }

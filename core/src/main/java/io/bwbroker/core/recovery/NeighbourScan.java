@@ -107,6 +107,10 @@ final class NeighbourScan {
         return progress.hasScannedStatus();
     }
 
+    boolean hasStarted() {
+        return progress.hasStatus();
+    }
+
     /** Returns whether the neighbour answers. */
     private boolean isHeard() {
         return progress.hasStatus() && (openRequest == null || !openRequest.hasStalled());

@@ -6,9 +6,11 @@ import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.RecoveryReport;
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.api.ResumeOptions;
 import io.bwbroker.core.model.codec.AttemptSignal;
 import io.bwbroker.core.origin.Origin;
+import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.origin.rebuild.ReservationRebuilder;
 import io.bwbroker.core.signalling.BorderChannel;
 import io.bwbroker.core.signalling.Participant;
@@ -224,9 +226,19 @@ public final class RecoveryManager implements SignalFilter {
         return recovery.createReport();
     }
 
-    /** @throws InvalidInputException if records or deposits are missing, and {@code options} do not give them up */
-    public void resumeAdmission(String actor, ResumeOptions options) {
-        recovery.resumeAdmission(actor, options);
+    /** {@code call} fails if records or deposits are missing, and {@code options} do not give them up. */
+    public void resumeAdmission(String actor, ResumeOptions options, PendingCall<RecoveryReport> call) {
+        recovery.prepareResume(
+                options,
+                gaps -> call.runHandler(() -> {
+                    recovery.resumeAdmission(actor, options, gaps);
+                    openGate(actor);
+                    recovery.runWhenDeferredRecordsApplied(
+                            () -> call.completeAfterBarrier(new Reply.Success<>(createReport())));
+                }));
+    }
+
+    private void openGate(String actor) {
         if (gate.isClosed()) {
             // The state may have been rolled back.
             log.append(LogRecord.newBuilder().setSeqFloorMs(environment.getDomainTimeMs()));
@@ -237,11 +249,6 @@ public final class RecoveryManager implements SignalFilter {
             gate.setClosed(false);
             resumeReservations();
         }
-    }
-
-    /** Runs {@code action} once {@link #resumeAdmission} has taken effect. */
-    public void runWhenResumed(Runnable action) {
-        recovery.runWhenDeferredRecordsApplied(action);
     }
 
     /** Must precede every signal of a session, so that the neighbour has the evidence before it votes. */

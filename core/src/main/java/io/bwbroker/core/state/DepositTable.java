@@ -7,6 +7,7 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Deposit;
 import io.bwbroker.proto.DepositChunk;
+import io.bwbroker.proto.DepositChunkRecord;
 import io.bwbroker.proto.DepositedRow;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
@@ -43,8 +44,21 @@ final class DepositTable {
                     record.getDepositChunk().getNeighbour(),
                     record.getDepositChunk().getChunk(),
                     transaction);
+        } else if (record.hasStagedDeposit()) {
+            applyStagedChunk(record.getStagedDeposit(), transaction);
         }
-        return record.hasDepositedRow() || record.hasDepositChunk();
+        return record.hasDepositedRow() || record.hasDepositChunk() || record.hasStagedDeposit();
+    }
+
+    private void applyStagedChunk(DepositChunkRecord row, Transaction transaction) {
+        ByteString key = Table.STAGED_DEPOSIT.createKey(row.getChunk().getId());
+        if (row.getNeighbour().isEmpty()) {
+            transaction.delete(key);
+            header.setStagedDepositCount(header.getStagedDepositCount() - 1);
+        } else {
+            transaction.put(key, row);
+            header.setStagedDepositCount(header.getStagedDepositCount() + 1);
+        }
     }
 
     /** The next entry is a durable one, which an earlier release may have written. */

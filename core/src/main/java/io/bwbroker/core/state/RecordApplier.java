@@ -135,7 +135,13 @@ record RecordApplier(
                 transaction.put(
                         Table.TERMINATION.createKey(record.getTermination().getReservationIdBytes()),
                         record.getTermination());
-            case DEPOSIT_CHUNK, DEPOSITED_ROW, RELATIONS_INDEXED, IMPAIRMENT, CONFIRMATION, RECORD_NOT_SET -> {}
+            case DEPOSIT_CHUNK,
+                    STAGED_DEPOSIT,
+                    DEPOSITED_ROW,
+                    RELATIONS_INDEXED,
+                    IMPAIRMENT,
+                    CONFIRMATION,
+                    RECORD_NOT_SET -> {}
         }
         if (record.getUnreportedRequestIdsCount() > 0) {
             Stream.concat(record.getRelatedReservationsList().stream(), Stream.of(record.getReservation()))

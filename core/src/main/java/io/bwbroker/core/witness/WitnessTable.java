@@ -96,25 +96,34 @@ public final class WitnessTable {
         }
     }
 
-    /** Gives up the missing deposits from before the present recovery. */
-    public void abandonDeposits() {
+    /** Gives up the missing deposits from before the present recovery: {@code gaps}, and all after the last recovered chunk. */
+    public void abandonDeposits(List<DepositRange> gaps) {
         StateHeaderOrBuilder header = state.getHeaderView();
         long beforeId = Deposits.getMinId(header.getIncarnation());
         appendRow(row.toBuilder().setAbandonedBeforeId(beforeId));
         WitnessSet.Builder changed = getSet().toBuilder()
+                .addAllAbandonedRanges(gaps)
                 .addAbandonedRanges(DepositRange.newBuilder()
                         .setAfterId(header.getLastRecoveredDepositId())
                         .setBeforeId(beforeId));
-        changeSet(
-                changed.getAbandonedRangesCount() > MAX_ABANDONED_RANGE_COUNT
-                        ? changed.removeAbandonedRanges(0)
-                        : changed);
+        while (changed.getAbandonedRangesCount() > MAX_ABANDONED_RANGE_COUNT) {
+            changed.removeAbandonedRanges(0);
+        }
+        changeSet(changed);
     }
 
     public boolean isAbandoned(DepositChunk chunk) {
-        return chunk.getId() < row.getAbandonedBeforeId()
-                || getSet().getAbandonedRangesList().stream()
-                        .anyMatch(range -> range.getAfterId() < chunk.getId() && chunk.getId() < range.getBeforeId());
+        return findLastRetainedId(chunk.getId()) != chunk.getId();
+    }
+
+    /** Returns the highest ID up to {@code maxId} that the operator has not given up, or 0 if no earlier chunk may be imported. */
+    public long findLastRetainedId(long maxId) {
+        for (DepositRange range : getSet().getAbandonedRangesList()) {
+            if (range.getAfterId() < maxId && maxId < range.getBeforeId()) {
+                return findLastRetainedId(range.getAfterId());
+            }
+        }
+        return maxId < row.getAbandonedBeforeId() ? 0 : maxId;
     }
 
     void changeSet(WitnessSet.Builder changed) {

@@ -152,9 +152,14 @@ class DepositContentTest {
         assertThat(listEvents()).containsExactlyElementsOf(expected);
     }
 
+    /** With {@code hasLateWitness}, a returns the feed's record before b returns the deposits. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void eventsOfAWithdrawnOutageReturnOnce(boolean releasesFeed) {
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void eventsOfAWithdrawnOutageReturnOnce(boolean releasesFeed, boolean hasLateWitness) {
+        if (hasLateWitness) {
+            scenario.pinWitnesses("d0", "b").getValue();
+            scenario.runForMs(1_000);
+        }
         Snapshot backup = scenario.createSnapshot("d0");
         deposits.reserve("feed", createRequest("z", 1_000).setPath(createPath("a")));
         declareOutage("a");
@@ -165,7 +170,11 @@ class DepositContentTest {
         }
         List<String> expected = listEvents();
 
-        deposits.restoreDomain("d0", backup);
+        if (hasLateWitness) {
+            restoreOrigin(backup, "b");
+        } else {
+            deposits.restoreDomain("d0", backup);
+        }
         scenario.runForMs(10_000);
 
         assertThat(listEvents()).containsExactlyElementsOf(expected).anyMatch(event -> event.startsWith("RESTORED"));

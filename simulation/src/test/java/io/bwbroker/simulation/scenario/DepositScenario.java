@@ -27,7 +27,8 @@ final class DepositScenario {
 
     final RollbackScenario scenario;
 
-    DepositScenario() {
+    /** Each of {@code leafIds} is a further neighbour of d0, on no route. */
+    DepositScenario(String... leafIds) {
         FederationSpec spec = new FederationSpec()
                 .addDomain("d0", 3)
                 .addDomain("a", 1)
@@ -36,6 +37,9 @@ final class DepositScenario {
         for (String id : List.of("a", "b")) {
             spec.addLink(id, id, "d0", RollbackScenario.CAPACITY_MBPS)
                     .addLink(id + "z", id, "z", RollbackScenario.CAPACITY_MBPS);
+        }
+        for (String id : leafIds) {
+            spec.addDomain(id, 1).addLink(id, id, "d0", RollbackScenario.CAPACITY_MBPS);
         }
         scenario = new RollbackScenario(spec);
     }

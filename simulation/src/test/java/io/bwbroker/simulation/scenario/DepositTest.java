@@ -637,8 +637,63 @@ class DepositTest {
         assertThat(deposits.getFeed("feed").listBooked()).isEmpty();
     }
 
+    /** d0 and b both lose the replacement, so only a returns a record of the feed. */
+    @Test
+    void releasedFeedStaysReleasedWithoutItsLastReservation() {
+        deposits.reserve("feed", createRequest("z", 1_000).setPath(createPath("a")));
+        Snapshot backup = scenario.createSnapshot("d0");
+        Snapshot neighbourBackup = scenario.createSnapshot("b");
+        deposits.reserve(
+                        "moved",
+                        ReservationRequest.newBuilder()
+                                .setReplaces("feed")
+                                .setDestination(FederationSpec.getDestination("b")))
+                .getValue();
+        deposits.releaseFeed("feed").getValue();
+        scenario.runForMs(2_000);
+
+        scenario.restore("d0", backup);
+        scenario.restore("b", neighbourBackup);
+        scenario.startAndResume("d0", "b");
+
+        assertThat(deposits.getFeed("feed").listBooked()).isEmpty();
+        assertThat(deposits.getFeed("feed").feed().getReleased()).isTrue();
+    }
+
     @Test
     void writtenOffRevisionReplacesNothingAfterARestore() {
+        restoreOriginWithForce(writeOffRevision(deposits));
+
+        assertThat(deposits.getFeed("feed").listBooked(""))
+                .extracting(Reservation::getRequestId)
+                .containsExactly("feed");
+    }
+
+    /** a returns the commit of the primary's replacement before the only witness returns the write-off. */
+    @Test
+    void writtenOffRevisionReplacesNothingBesideALateWitness() {
+        DepositScenario late = new DepositScenario("witness");
+        late.scenario.pinWitnesses("d0", "witness").getValue();
+        late.scenario.runForMs(1_000);
+        Snapshot backup = writeOffRevision(late);
+        late.scenario.stop("witness");
+        late.scenario.restore("d0", backup);
+        late.scenario.start("d0");
+        late.scenario.runForMs(5_000);
+        late.scenario.start("witness");
+        late.scenario.runForMs(5_000);
+        late.scenario
+                .await(late.scenario.checker.resume("d0", RollbackScenario.FORCE))
+                .getValue();
+
+        assertThat(late.getFeed("feed").listBooked(""))
+                .extracting(Reservation::getRequestId)
+                .containsExactly("feed");
+    }
+
+    /** Writes b off during a revision that a has committed, and stops d0. Returns a backup from before the revision. */
+    private static Snapshot writeOffRevision(DepositScenario deposits) {
+        RollbackScenario scenario = deposits.scenario;
         deposits.reserve("feed", createRequest("z", 1_000).setPath(createPath("a")));
         deposits.reviseFeed("feed", "protect", FeedRevision.newBuilder().setBackup(true));
         Snapshot backup = scenario.createSnapshot("d0");
@@ -652,12 +707,7 @@ class DepositTest {
                 "d0", (broker, callback) -> broker.writeOff("operator", "b", "insolvent", callback));
         scenario.stop("d0");
         scenario.deliverAllSignals();
-
-        restoreOriginWithForce(backup);
-
-        assertThat(deposits.getFeed("feed").listBooked(""))
-                .extracting(Reservation::getRequestId)
-                .containsExactly("feed");
+        return backup;
     }
 
     @Test

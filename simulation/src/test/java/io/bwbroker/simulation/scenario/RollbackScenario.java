@@ -32,6 +32,7 @@ import java.util.stream.IntStream;
 /** A chain of domains with links of 20 Gbps, in which a test makes domains lose their state. */
 final class RollbackScenario {
     static final long CAPACITY_MBPS = 20_000;
+    static final ResumeOptions PLAIN = new ResumeOptions(/* force= */ false, /* abandonsDeposits= */ false);
     static final ResumeOptions FORCE = new ResumeOptions(/* force= */ true, /* abandonsDeposits= */ false);
     static final ResumeOptions ABANDON = new ResumeOptions(/* force= */ true, /* abandonsDeposits= */ true);
 

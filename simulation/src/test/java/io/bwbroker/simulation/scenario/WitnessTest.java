@@ -2,6 +2,7 @@ package io.bwbroker.simulation.scenario;
 
 import static io.bwbroker.simulation.scenario.RollbackScenario.ABANDON;
 import static io.bwbroker.simulation.scenario.RollbackScenario.FORCE;
+import static io.bwbroker.simulation.scenario.RollbackScenario.PLAIN;
 import static io.bwbroker.simulation.scenario.WitnessScenario.HUB;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -336,27 +337,40 @@ class WitnessTest {
         assertThat(hub.base.getCounts(HUB).getChargeCount()).as("after").isOne();
     }
 
-    /** The known issue witness-9: the charge must stay abandoned. n0 has had no session since, and answers before n1. */
-    @Test
-    void expectedFailureAbandonedDepositReturnsFromAWitnessThatWasNeverTold() {
-        WitnessScenario hub = new WitnessScenario(2);
+    /** Only the last neighbour knows of the abandoned deposit. The others have had no session since, and answer first. */
+    @ParameterizedTest
+    @CsvSource({"2, false", "2, true", "3, false"})
+    void abandonedDepositDoesNotReturnFromAWitnessThatWasNeverTold(int neighbourCount, boolean failsOver) {
+        WitnessScenario hub = new WitnessScenario(neighbourCount);
+        String toldId = hub.neighbourIds.getLast();
+        List<String> untoldIds = hub.neighbourIds.subList(0, neighbourCount - 1);
         Snapshot backup = hub.base.createSnapshot(HUB);
-        hub.dropDepositsAndPositionsTo(List.of("n1"));
-        hub.reserveLocally("first");
-        List.of(HUB, "n0").forEach(hub.base::stop);
+        Reservation retained = hub.reserveLocally("retained");
+        hub.base.runForMs(100);
+        hub.dropDepositsAndPositionsTo(List.of(toldId));
+        hub.reserveLocally("abandoned");
+        hub.base.stop(HUB);
+        untoldIds.forEach(hub.base::stop);
         hub.dropDepositsAndPositionsTo(List.of());
         hub.restoreHub(backup);
         hub.resumeHub(ABANDON).getValue();
         hub.base.runForMs(1_000);
-        assertThat(hub.base.getCounts(HUB).getChargeCount()).isZero();
+        assertThat(hub.base.getCounts(HUB).getChargeCount()).as("before").isOne();
 
-        List.of(HUB, "n1").forEach(hub.base::stop);
-        hub.base.start("n0");
+        List.of(HUB, toldId).forEach(hub.base::stop);
+        untoldIds.forEach(hub.base::start);
         hub.restoreHub(backup);
-        hub.base.start("n1");
+        assertThat(RestoreTest.getFailureKind(hub.resumeHub(PLAIN))).isEqualTo(Reply.Kind.CONFLICT);
+        if (failsOver) {
+            hub.base.stop(HUB);
+            hub.base.start(HUB);
+            hub.base.runForMs(3_000);
+        }
+        hub.base.start(toldId);
         hub.base.startAndResume(HUB);
 
-        assertThat(hub.base.getCounts(HUB).getChargeCount()).isOne();
+        assertThat(hub.base.getCounts(HUB).getChargeCount()).as("after").isOne();
+        assertThat(hub.reserveLocally("retained")).isEqualTo(retained);
     }
 
     private static void pinAndSettle(WitnessScenario hub, String witnessId) {

@@ -1,6 +1,8 @@
 package io.bwbroker.simulation.scenario;
 
+import static io.bwbroker.simulation.scenario.RollbackScenario.ABANDON;
 import static io.bwbroker.simulation.scenario.RollbackScenario.FORCE;
+import static io.bwbroker.simulation.scenario.RollbackScenario.PLAIN;
 import static io.bwbroker.simulation.scenario.WitnessScenario.HUB;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,7 +22,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WitnessWindowTest {
     private static final int WINDOW_BYTES = 16 << 10;
     private static final int REQUEST_COUNT = 200;
-    private static final ResumeOptions PLAIN = new ResumeOptions(/* force= */ false, /* abandonsDeposits= */ false);
 
     private final WitnessScenario hub = new WitnessScenario(2, WINDOW_BYTES);
 
@@ -69,25 +70,53 @@ class WitnessWindowTest {
         hub.resumeHub(PLAIN).getValue();
     }
 
-    /** n0 keeps the deposits from its time as the witness, which n1 has dropped since. */
     @Test
     void formerWitnessFillsTheGap() {
         hub.base.pinWitnesses(HUB, "n0");
         Snapshot backup = hub.base.createSnapshot(HUB);
-        int count = 0;
-        while (measureStoredBytes("n0") < WINDOW_BYTES / 2) {
-            hub.reserveLocally("local" + count++);
-        }
-        hub.base.pinWitnesses(HUB, "n1");
-        hub.base.runForMs(1_000);
-        while (hub.base.getWitnesses(HUB).witnesses().getFirst().windowStartMs() == 0) {
-            hub.reserveLocally("local" + count++);
-        }
+        int count = depositUntilOnlyN0HasTheOldest();
 
         hub.restoreHub(backup);
 
         hub.resumeHub(PLAIN).getValue();
         assertThat(hub.base.getCounts(HUB).getChargeCount()).isEqualTo(count);
+    }
+
+    @Test
+    void abandonedGapDoesNotReturnFromAFormerWitness() {
+        hub.base.pinWitnesses(HUB, "n0");
+        Snapshot backup = hub.base.createSnapshot(HUB);
+        int count = depositUntilOnlyN0HasTheOldest();
+        hub.base.stop("n0");
+        hub.restoreHub(backup);
+        hub.resumeHub(ABANDON).getValue();
+        hub.base.runForMs(1_000);
+        long retainedCount = hub.base.getCounts(HUB).getChargeCount();
+        assertThat(retainedCount).isBetween(1L, count - 1L);
+
+        hub.base.stop(HUB);
+        hub.base.start("n0");
+        hub.restoreHub(backup);
+        hub.resumeHub(PLAIN).getValue();
+
+        assertThat(hub.base.getCounts(HUB).getChargeCount()).isEqualTo(retainedCount);
+    }
+
+    /** The witnesses' last dropped chunk is abandoned, which says nothing about those between the two backups. */
+    @Test
+    void abandonedGapDoesNotHideAnEarlierOne() {
+        Snapshot olderBackup = hub.base.createSnapshot(HUB);
+        hub.reserveLocally("between");
+        Snapshot backup = hub.base.createSnapshot(HUB);
+        fillWindow();
+        hub.restoreHub(backup);
+        hub.resumeHub(ABANDON).getValue();
+        hub.base.runForMs(1_000);
+
+        hub.restoreHub(olderBackup);
+
+        assertThat(hub.base.getRecovery(HUB).missingDepositsUntilMs()).isPositive();
+        assertThat(RestoreTest.getFailureKind(hub.resumeHub(PLAIN))).isEqualTo(Reply.Kind.CONFLICT);
     }
 
     @Test
@@ -145,6 +174,20 @@ class WitnessWindowTest {
         assertThat(hub.listStoredChunks("n0").getFirst()).isEqualTo(oldest);
         assertThat(measureStoredBytes("n0")).isLessThan(2 * WINDOW_BYTES);
         assertThat(hub.base.getWitnesses(HUB).hasQuorum()).isFalse();
+    }
+
+    /** n0 keeps the deposits from its time as the witness, of which its successor n1 drops the first. Returns the number of reservations. */
+    private int depositUntilOnlyN0HasTheOldest() {
+        int count = 0;
+        while (measureStoredBytes("n0") < WINDOW_BYTES / 2) {
+            hub.reserveLocally("local" + count++);
+        }
+        hub.base.pinWitnesses(HUB, "n1");
+        hub.base.runForMs(1_000);
+        while (hub.base.getWitnesses(HUB).witnesses().getFirst().windowStartMs() == 0) {
+            hub.reserveLocally("local" + count++);
+        }
+        return count;
     }
 
     private void fillWindow() {

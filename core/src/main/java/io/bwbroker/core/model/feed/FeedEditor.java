@@ -127,7 +127,9 @@ public final class FeedEditor {
         FeedState state = getState();
         if (Reservations.isSettled(released) || !released.getReplacedBy().isEmpty()) {
             // A recovery may have added it, which clears the flag, after the release of the feed's last reservation.
-            if (initialState.feed().getReleased() && state.listBooked().isEmpty()) {
+            // It may also lack the replacement, if all domains of that have lost it.
+            if ((initialState.feed().getReleased() || feed.getDeleted())
+                    && state.listBooked().isEmpty()) {
                 feed.setReleased(true);
             }
             return this;

@@ -98,6 +98,8 @@ public final class StoreKeys {
         DEPOSITED_ROW('Q'),
         /** {@code DepositChunk} by neighbour and ID, and each neighbour's last one. This domain's own have the empty neighbour. */
         DEPOSIT_CHUNK('R'),
+        /** {@code DepositChunkRecord} by the ID of this domain's chunk, until a recovery imports or discards it. */
+        STAGED_DEPOSIT('P'),
         /** {@code DelayedEvent} by attempt, until it is published. */
         DELAYED_EVENT('U'),
         /** One {@code WitnessState}. */
