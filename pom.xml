@@ -25,6 +25,8 @@
     <!-- What the tests of every module include. The path is relative to a module. -->
     <test.sharedDirectory>${project.basedir}/../src/test</test.sharedDirectory>
     <test.jvmFlags>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</test.jvmFlags>
+    <!-- For the unit tests and the simulation. scripts/test-quick sets it. -->
+    <test.extraJvmFlags/>
     <protobuf.version>4.36.2</protobuf.version>
     <bouncycastle.version>1.87</bouncycastle.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -XepDisableWarningsInGeneratedCode -XepOpt:Immutable:KnownImmutable=io.netty.util.AsciiString,java.security.PrivateKey,java.security.cert.X509Certificate -Xep:FutureReturnValueIgnored:OFF -Xep:ReferenceEquality:OFF -Xep:MissingSummary:OFF -Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:AnnotatedPackages=io.bwbroker -XepOpt:NullAway:UnannotatedSubPackages=io.bwbroker.proto</errorprone.options>
@@ -187,7 +189,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>${test.jvmFlags}</argLine>
+            <argLine>${test.jvmFlags} ${test.extraJvmFlags}</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>
