@@ -18,11 +18,16 @@ Three wrong answers had this cause. Each test failed before the fix.
 
 Staging made an existing test fail, which revealed the second row. To find the rest of that kind, a temporary switch imported all deposits after all records. Of 637 tests of restores, five then failed, all in the order of events.
 So replacements, and releases at the origin, are now deferred until a read quorum has returned its deposits and none is staged. A released replacement then overtook the release of its predecessor, and now waits for it.
+The first version deferred a group's member before it had recorded the group's decision, so a held sibling was aborted. No existing test showed that; `GroupRestoreTest.completesGroupBeforeTheDepositsReturn` does.
 
 ## An abandoned gap
 
 The abandoned range began after the last recovered chunk, so it lacked a gap before the witnesses' window. A former witness could return that in a further restore (`WitnessWindowTest.abandonedGapDoesNotReturnFromAFormerWitness`).
 The gaps are now ranges too. A dropped chunk inside a range stands for the chunk before that range, or a restore from a still older backup would miss its own gap.
+
+## A witness that is still sending
+
+`carrier resume --abandon-deposits` did not wait at all, so it also gave up the deposits of a live witness whose scan was running. It now waits for that scan, and fails if `--wait` ends first.
 
 ## What remains
 

@@ -60,6 +60,7 @@ final class ResumeCommand implements Callable<Integer> {
                 throw new CommandException("the domain has not recovered: " + String.join("; ", listProblems(before))
                         + ". Repeat the command, or add --force to risk selling that capacity twice");
             }
+            checkNoWitnessIsScanning(before);
             String missingDeposits = describeMissingDeposits(before);
             if (!missingDeposits.isEmpty() && !abandonsDeposits) {
                 throw new CommandException(
@@ -107,8 +108,27 @@ final class ResumeCommand implements Callable<Integer> {
             return !isRecovering(report) && !awaitsNeighbour(report);
         }
         return !isRecovering(report)
-                || abandonsDeposits
+                || (abandonsDeposits && listScanningNeighbours(report).isEmpty())
                 || report.path("awaited_witnesses").isEmpty();
+    }
+
+    private static List<String> listScanningNeighbours(JsonNode report) {
+        return report.path("neighbours")
+                .valueStream()
+                .filter(neighbour -> neighbour.path("state").asText().equals("scanning"))
+                .map(neighbour -> neighbour.path("domain").asText())
+                .toList();
+    }
+
+    /** Throws if a witness is still sending deposits that the resume would give up for good. */
+    static void checkNoWitnessIsScanning(JsonNode report) {
+        List<String> scanningIds = listScanningNeighbours(report);
+        for (JsonNode id : report.path("awaited_witnesses")) {
+            if (scanningIds.contains(id.asText())) {
+                throw new CommandException("the witness " + id.asText()
+                        + " is still sending its deposits. Repeat the command, or raise --wait");
+            }
+        }
     }
 
     /** Returns the empty string if the suspended domain lacks no deposit. */

@@ -36,6 +36,24 @@ class ResumeCommandTest {
                         createReport(initialState, isLost), createReport(latestState, isLost)));
     }
 
+    @Test
+    void abandonsNoDepositsOfAWitnessThatIsSendingThem() {
+        ObjectNode report = createReport("recovering", false);
+        report.putArray("awaited_witnesses").add("b");
+        report.putArray("neighbours").addObject().put("domain", "c").put("state", "scanning");
+        ObjectNode witness = report.withArrayProperty("neighbours")
+                .addObject()
+                .put("domain", "b")
+                .put("state", "unheard");
+        assertThatNoException().isThrownBy(() -> ResumeCommand.checkNoWitnessIsScanning(report));
+
+        witness.put("state", "scanning");
+
+        assertThatThrownBy(() -> ResumeCommand.checkNoWitnessIsScanning(report))
+                .isInstanceOf(CommandException.class)
+                .hasMessageContaining("the witness b is still sending");
+    }
+
     private static ObjectNode createReport(String state, boolean isConfigurationLost) {
         return Json.MAPPER.createObjectNode().put("state", state).put("configuration_lost", isConfigurationLost);
     }

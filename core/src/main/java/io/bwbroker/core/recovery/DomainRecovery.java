@@ -477,20 +477,28 @@ final class DomainRecovery {
     }
 
     private @Nullable ImportFailure tryImport(VerifiedRecord record) {
+        if (!mustFollowOtherImports(record)) {
+            return importer.importRecord(record, listUnscannedNeighbours(), standsAlone(record));
+        }
+        // The holds of its siblings need the group's decision now.
+        if (record.receipt().hasGroup() && log.findAttemptRecord(record.local().key()) == null) {
+            importer.groups().recordMember(record);
+        }
+        return new ImportFailure("a deposit or a release that precedes it is not recovered", /* isConflict= */ false);
+    }
+
+    /**
+     * A deposit can show that a write-off has ended a replacement, and has the events that precede a release at the origin. The deferred
+     * row of a replaced reservation that the origin has is its release, whose event precedes those of the replacement.
+     */
+    private boolean mustFollowOtherImports(VerifiedRecord record) {
         ByteString replacedAttempt = record.getAttemptContext().getReplacedAttempt();
-        // A deposit can show that a write-off has ended a replacement, and has the events that precede a release.
-        if ((!replacedAttempt.isEmpty() || (record.local().isOrigin() && record.isReleased())) && awaitsDeposits()) {
-            return new ImportFailure("the deposits are not recovered", /* isConflict= */ false);
+        boolean isOrigin = record.local().isOrigin();
+        if (replacedAttempt.isEmpty()) {
+            return isOrigin && record.isReleased() && awaitsDeposits();
         }
-        // The deferred row of a reservation that this domain has is its release, whose event comes first.
-        if (record.local().isOrigin()
-                && !replacedAttempt.isEmpty()
-                && deferred.containsPredecessor(record)
-                && log.findAttemptRecord(replacedAttempt) != null) {
-            return new ImportFailure(
-                    "the release of the reservation that it replaces is not recovered", /* isConflict= */ false);
-        }
-        return importer.importRecord(record, listUnscannedNeighbours(), standsAlone(record));
+        return awaitsDeposits()
+                || (isOrigin && deferred.containsPredecessor(record) && log.findAttemptRecord(replacedAttempt) != null);
     }
 
     /** The {@code RELEASE} of {@code local} has arrived, which ends a conflict of its deferred record. The next pass deletes that row. */

@@ -186,6 +186,32 @@ class GroupRestoreTest {
                 .isEqualTo("smaller");
     }
 
+    /** The committed member is a replacement, whose import waits for the witness d0. */
+    @Test
+    void completesGroupBeforeTheDepositsReturn() {
+        scenario.await(scenario.checker.reserve("d1", "old", createRequest("d3", 8_000)));
+        requests.put(
+                "smaller",
+                ReservationRequest.newBuilder()
+                        .setReplaces("old")
+                        .setMbps(5_000)
+                        .build());
+        requests.put("added", createRequest("d3", 5_000));
+        Snapshot snapshot = scenario.createSnapshot("d1");
+        dropCommit("added");
+        reserveGroup();
+        scenario.stop("d0");
+        scenario.restore("d1", snapshot);
+        scenario.deliverAllSignals();
+        scenario.start("d1");
+        scenario.runForMs(10_000);
+
+        assertThat(scenario.getCounts("d3").getChargeCount()).isEqualTo(3);
+        scenario.start("d0");
+        scenario.startAndResume("d1");
+        scenario.finish();
+    }
+
     @Test
     void abortsGroupThatNoDomainHasCommitted() {
         requests.put("west", createRequest("d0", 20_000));
