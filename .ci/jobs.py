@@ -1,4 +1,4 @@
-"""The stages of CI, and their jobs. journal/decisions/ci.md has the measurements behind the core counts."""
+"""The stages of CI, and their jobs. journal/decisions/ci.md and ci-processor-time.md have the measurements."""
 
 import os
 import subprocess
@@ -8,12 +8,14 @@ from fnmatch import fnmatchcase
 from pathlib import Path
 from xml.etree import ElementTree
 
-from scheduler import BACKGROUND, DIRECTORY_PLACEHOLDER, SKIPPED_EXIT_CODE, Job
+from scheduler import BACKGROUND, DIRECTORY_PLACEHOLDER, SKIPPED_EXIT_CODE, Cores, Job
 
 CORE_COUNT = len(os.sched_getaffinity(0))
 JAVA = f"{os.environ['JAVA_HOME']}/bin/java"
 MAVEN = ["mvn", "-B", "--no-transfer-progress"]
 CHAOS_CLASS = "io.bwbroker.lab.chaos.ChaosIT"
+# These restart all nodes as JVMs before their load begins, so on the image they would repeat the stage chaos.
+JVM_ONLY_CHAOS_JOBS = ("charge-drift", "last-capacity-delayed", "other")
 PREVIOUS_RELEASE = "4c695a28"
 # By module. The nodes of an earlier release's stored data have fixed addresses.
 ADDRESS_LOCKS = {
@@ -26,47 +28,47 @@ ADDRESS_LOCKS = {
 RELEASES_DIRECTORY = Path("lab/target/releases").resolve()
 ON_IMAGE = {"BWBROKER_NODE_RUNTIME": "image"}
 # The cores of a job that depends on timeouts. The first pattern that matches its name applies.
-CORE_COUNTS = {
-    # These restart all nodes as JVMs.
-    "chaos/charge-drift": 16,
-    "chaos/other": 16,
-    "chaos/*": 8,
+# A job shares its cores only if its average use fits its share.
+CORES_BY_PATTERN = {
+    # With fewer than 8 cores, `chaos` would lower its rate. The first three restart many JVMs under load.
+    "chaos/charge-drift": Cores(12),
+    "chaos/kill-all": Cores(12),
+    "chaos/other": Cores(16),
+    "chaos/*": Cores(12, jobs_per_core=2),
+    "image-chaos/*": Cores(8, jobs_per_core=2),
+    "training": Cores(8),
     # These saturate their cores with a closed-loop workload or a flood.
-    "power-loss/*.test_promises_hold": 8,
-    "power-loss/*": 4,
-    "upgrade/*": 4,
-    "training": 8,
-    "*acceptance/*Fault*": 4,
-    "*acceptance/test_event_followers.*": 4,
-    "*acceptance/test_floods.*": 4,
-    "*acceptance/test_large_listings.*": 4,
-    # `bwbroker node` has I/O threads only from 4 cores on.
-    "acceptance/test_commands.*": 4,
-    "integration/ClusterCommandIT": 4,
+    "power-loss/*.test_promises_hold": Cores(8),
+    "power-loss/*": Cores(4),
+    "upgrade/*": Cores(4),
+    "acceptance/*Fault*": Cores(4),
+    "*acceptance/test_event_followers.*": Cores(4),
+    "*acceptance/test_floods.*": Cores(4),
+    "integration/BenchIT": Cores(4),
+    "image-acceptance/*Fault*": Cores(4, jobs_per_core=2),
+    "*acceptance/test_large_listings.*": Cores(4, jobs_per_core=2),
+    # A node has I/O threads only from 4 cores on.
+    "acceptance/test_commands.*": Cores(4, jobs_per_core=2),
+    "integration/ClusterCommandIT": Cores(4, jobs_per_core=2),
+    "unit/*": Cores(4, jobs_per_core=2),
     # These have 18 JVMs, or a browser.
-    "integration/BenchIT": 4,
-    "integration/CarrierIT": 4,
-    "integration/Console*IT": 4,
-    "integration/DistributionIT": 4,
-    "integration/DocumentationIT": 4,
+    "integration/CarrierIT": Cores(4, jobs_per_core=2),
+    "integration/Console*IT": Cores(4, jobs_per_core=2),
+    "integration/DistributionIT": Cores(4, jobs_per_core=2),
+    "integration/DocumentationIT": Cores(4, jobs_per_core=2),
     # These run one at a time, so their sum could outlast the queue.
-    "*acceptance/test_*upgrade.*": 4,
-    # These use less than one core.
-    "integration/FeedCommandsIT": 2,
-    "integration/Sync*": 2,
-    "unit/client": 2,
-    "unit/*": 4,
-    "image-acceptance/*": 2,
-    "*": 3,
+    "acceptance/test_*upgrade.*": Cores(4, jobs_per_core=2),
+    "image-acceptance/*": Cores(2, jobs_per_core=2),
+    "*": Cores(3, jobs_per_core=2),
 }
 
 
-def find_core_count(name: str) -> int:
-    return next(count for pattern, count in CORE_COUNTS.items() if fnmatchcase(name, pattern))
+def find_cores(name: str) -> Cores:
+    return next(cores for pattern, cores in CORES_BY_PATTERN.items() if fnmatchcase(name, pattern))
 
 
 def is_background(job: Job) -> bool:
-    return job.core_count == BACKGROUND
+    return job.cores == BACKGROUND
 
 
 def read_lines(command: list[str]) -> list[str]:
@@ -123,7 +125,7 @@ def list_image_jobs() -> Iterator[Job]:
 
 
 def list_training_jobs() -> Iterator[Job]:
-    yield Job("training", ["./bwbroker", "cluster", "train"], find_core_count("training"))
+    yield Job("training", ["./bwbroker", "cluster", "train"], find_cores("training"))
 
 
 def list_simulation_jobs() -> Iterator[Job]:
@@ -136,17 +138,12 @@ def list_simulation_jobs() -> Iterator[Job]:
         selectors["other"] = classes
     for part, part_selectors in selectors.items():
         # Only the package random has long runs, for which more threads pay off.
-        thread_count = min(CORE_COUNT, 16 if part == "random" else 4)
+        thread_count = min(CORE_COUNT, 24 if part == "random" else 4)
         flags = read_jvm_flags("simulation/pom.xml", "simulation.jvmFlags")
         flags += ["-XX:ParallelGCThreads=4", "-XX:InitialRAMPercentage=4"]
         flags.append(f"-Djunit.jupiter.execution.parallel.config.fixed.parallelism={thread_count}")
-        yield Job(
-            f"simulation/{part}",
-            create_junit_command("simulation", part_selectors, flags),
-            working_directory="simulation",
-            # Many jobs wait for the image.
-            starts_after=lambda other: other.name == "image",
-        )
+        command = create_junit_command("simulation", part_selectors, flags)
+        yield Job(f"simulation/{part}", command, working_directory="simulation")
 
 
 def list_mutation_jobs() -> Iterator[Job]:
@@ -159,7 +156,7 @@ def list_unit_jobs() -> Iterator[Job]:
         name = f"unit/{module}"
         command = create_junit_command(module, ["--scan-class-path=target/test-classes"], [])
         # TestDomain.findFreePort closes a port before its test binds it, so no other test may take one meanwhile.
-        yield Job(name, command, find_core_count(name), working_directory=module, lock="ephemeral ports")
+        yield Job(name, command, find_cores(name), working_directory=module, lock="ephemeral ports")
 
 
 def list_integration_jobs() -> Iterator[Job]:
@@ -168,7 +165,7 @@ def list_integration_jobs() -> Iterator[Job]:
         name, class_name = f"integration/{file.stem}", ".".join(file.relative_to(root).with_suffix("").parts)
         if class_name != CHAOS_CLASS:
             command = create_lab_command(f"--select-class={class_name}")
-            yield Job(name, command, find_core_count(name), working_directory="lab", prerequisites=("training",))
+            yield Job(name, command, find_cores(name), working_directory="lab", prerequisites=("training",))
 
 
 def list_acceptance_jobs(
@@ -180,11 +177,17 @@ def list_acceptance_jobs(
         yield Job(
             name,
             ["scripts/check-acceptance", "--fail-on-skip", test_name],
-            find_core_count(name),
+            find_cores(name),
             environment or {},
             prerequisites=("training", *prerequisites),
             lock=ADDRESS_LOCKS.get(test_name.split(".")[1]),
         )
+
+
+def list_image_acceptance_jobs() -> Iterator[Job]:
+    """The tests of stored data shift their nodes' clocks, which needs JVMs. They would repeat the stage acceptance."""
+    jobs = list_acceptance_jobs("image-acceptance", environment=ON_IMAGE, prerequisites=("image",))
+    return (job for job in jobs if job.lock not in ADDRESS_LOCKS.values())
 
 
 def list_release_jobs() -> Iterator[Job]:
@@ -203,23 +206,31 @@ def list_upgrade_jobs() -> Iterator[Job]:
     )
 
 
-def list_chaos_jobs() -> Iterator[Job]:
+def list_chaos_jobs(stage: str, environment: dict[str, str], prerequisites: tuple[str, ...]) -> Iterator[Job]:
     """The scenarios bound the time of a recovery under load, so they wait until the background jobs have ended."""
     method = f"{CHAOS_CLASS}#keepsPromises"
     selectors = {
         scenario: [f"--select-iteration=method:{method}(java.lang.String)[{index}]"]
         for index, scenario in enumerate(read_lines([JAVA, "-cp", read_class_path("lab"), CHAOS_CLASS]))
     }
-    selectors["other"] = [f"--select-class={CHAOS_CLASS}", f"--exclude-methodname={method}", "--exclude-tag=full-scale"]
+    race_method = f"{CHAOS_CLASS}#refusesNoRequestThatFits"
+    selectors["last-capacity"] = [f"--select-method={race_method}"]
+    selectors["other"] = [f"--select-class={CHAOS_CLASS}", "--exclude-tag=full-scale"]
+    selectors["other"] += [f"--exclude-methodname={name}" for name in (method, race_method)]
     for part, part_selectors in selectors.items():
-        name = f"chaos/{part}"
+        name = f"{stage}/{part}"
         command = create_lab_command(*part_selectors)
-        yield Job(name, command, find_core_count(name), ON_IMAGE, "lab", ("image",), starts_after=is_background)
+        yield Job(name, command, find_cores(name), environment, "lab", prerequisites, starts_after=is_background)
+
+
+def list_image_chaos_jobs() -> Iterator[Job]:
+    jobs = list_chaos_jobs("image-chaos", ON_IMAGE, ("training", "image"))
+    return (job for job in jobs if job.name.partition("/")[2] not in JVM_ONLY_CHAOS_JOBS)
 
 
 def list_full_scale_jobs() -> Iterator[Job]:
     command = create_lab_command(f"--select-class={CHAOS_CLASS}", "--include-tag=full-scale")
-    yield Job("full-scale", command, CORE_COUNT, ON_IMAGE, "lab", ("image",), starts_after=lambda _: True)
+    yield Job("full-scale", command, Cores(CORE_COUNT), ON_IMAGE, "lab", ("image",), starts_after=lambda _: True)
 
 
 def create_skipped_job(name: str, reason: str) -> Job:
@@ -227,7 +238,7 @@ def create_skipped_job(name: str, reason: str) -> Job:
 
 
 def create_build_job(is_incremental: bool) -> Job:
-    return Job("build", [".ci/build", *["--incremental"] * is_incremental], CORE_COUNT)
+    return Job("build", [".ci/build", *["--incremental"] * is_incremental], Cores(CORE_COUNT))
 
 
 Stages = dict[str, Callable[[], Iterator[Job]]]
@@ -244,11 +255,10 @@ BUILT_STAGES: Stages = {
     "acceptance": lambda: list_acceptance_jobs("acceptance"),
     "power-loss": lambda: list_acceptance_jobs("power-loss", "acceptance.power_loss"),
     "image": list_image_jobs,
-    "image-acceptance": lambda: list_acceptance_jobs(
-        "image-acceptance", environment=ON_IMAGE, prerequisites=("image",)
-    ),
+    "image-acceptance": list_image_acceptance_jobs,
     "releases": list_release_jobs,
     "upgrade": list_upgrade_jobs,
-    "chaos": list_chaos_jobs,
+    "chaos": lambda: list_chaos_jobs("chaos", {}, ("training",)),
+    "image-chaos": list_image_chaos_jobs,
     "full-scale": list_full_scale_jobs,
 }

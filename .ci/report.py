@@ -35,7 +35,7 @@ class Report:
         self._test_times_by_stage[run.job.stage] += times or [(run.duration_s, run.job.name)]
         self._runs_by_stage[run.job.stage].append(run)
 
-        cores = f"cores={len(run.cores)}" if run.cores else "background"
+        cores = f"cores={len(run.cores)}/{run.job.cores.jobs_per_core}" if run.cores else "background"
         details = f"{run.duration_s:.0f} s, cpu_s={run.cpu_s:.0f}, {cores}" + f", tests={len(tests)}" * bool(tests)
         print(f"[{run.start_s + run.duration_s:4.0f} s] {run.status:7} {run.job.name} ({details})")
         if run.status != Status.PASSED:

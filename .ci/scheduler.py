@@ -1,4 +1,4 @@
-"""Runs jobs concurrently: each on cores of its own, or in the background on the time that those leave idle."""
+"""Runs jobs concurrently: each pinned to cores, or in the background on the time that the pinned jobs leave idle."""
 
 import math
 import os
@@ -6,18 +6,34 @@ import signal
 import time
 import traceback
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from enum import StrEnum
 from pathlib import Path
 
 from supervisor import supervise_command
 
-BACKGROUND = 0
 SKIPPED_EXIT_CODE = 77
 # With fewer cores, one job runs at a time.
 MIN_CORE_COUNT_FOR_BACKGROUND = 8
-CORES_PER_BACKGROUND_JOB = 6
+CORES_PER_BACKGROUND_JOB = 4
+# A multiple of every `jobs_per_core`.
+SLOTS_PER_CORE = 6
 DIRECTORY_PLACEHOLDER = "{directory}"
+
+
+@dataclass(frozen=True)
+class Cores:
+    """A job is pinned to `count` cores, and reserves 1 / `jobs_per_core` of each."""
+
+    count: int
+    jobs_per_core: int = 1
+
+    @property
+    def slots_per_core(self) -> int:
+        return SLOTS_PER_CORE // self.jobs_per_core
+
+
+BACKGROUND = Cores(0)
 
 
 @dataclass(frozen=True)
@@ -26,7 +42,7 @@ class Job:
 
     name: str
     command: list[str]
-    core_count: int = BACKGROUND
+    cores: Cores = BACKGROUND
     environment: dict[str, str] = field(default_factory=dict)
     working_directory: str = "."
     # The names of the jobs that must have passed.
@@ -71,15 +87,15 @@ class Scheduler:
         self._work_directory = work_directory
         self._durations_s = durations_s
         self._on_end = on_end
-        self._free_cores = sorted(os.sched_getaffinity(0))
-        self._core_count = len(self._free_cores)
+        self._free_slot_counts = dict.fromkeys(sorted(os.sched_getaffinity(0)), SLOTS_PER_CORE)
+        self._core_count = len(self._free_slot_counts)
         self._waiting_jobs: list[Job] = []
         self._runs_by_pid: dict[int, Run] = {}
         self._start_time = time.monotonic()
 
     def add_jobs(self, jobs: list[Job]) -> None:
         """The unmeasured jobs start first, and then the longest."""
-        self._waiting_jobs += jobs
+        self._waiting_jobs += map(self._fit_to_machine, jobs)
         self._waiting_jobs = sorted(self._waiting_jobs, key=self._estimate_time_s, reverse=True)
 
     def run_jobs(self, last_job_name: str | None = None) -> None:
@@ -119,27 +135,35 @@ class Scheduler:
             running_jobs = [run.job for run in self._runs_by_pid.values()]
             if not self._is_ready(job, running_jobs):
                 continue
-            core_count = self._count_cores(job)
             if unmet := [name for name in job.prerequisites if self.ended_runs[name].status != Status.PASSED]:
                 run = self._create_run(job, [])
                 run.status = self.ended_runs[unmet[0]].status
                 run.log_file.write_text(f"The job did not start, because {unmet[0]} has not passed.\n")
                 self._record_end(run)
-            elif core_count == BACKGROUND:
-                background_count = sum(other.core_count == BACKGROUND for other in running_jobs)
+            elif job.cores == BACKGROUND:
+                background_count = sum(other.cores == BACKGROUND for other in running_jobs)
                 if background_count < self._core_count // CORES_PER_BACKGROUND_JOB:
                     self._start_job(job, [])
-            elif is_queue_blocked or core_count > len(self._free_cores):
+            elif not is_queue_blocked and (cores := self._take_cores(job.cores)):
+                self._start_job(job, cores)
+            else:
                 # Narrower jobs would keep taking the cores that this one waits for.
                 is_queue_blocked = True
-            else:
-                cores, self._free_cores = self._free_cores[:core_count], self._free_cores[core_count:]
-                self._start_job(job, cores)
 
-    def _count_cores(self, job: Job) -> int:
+    def _fit_to_machine(self, job: Job) -> Job:
         if self._core_count < MIN_CORE_COUNT_FOR_BACKGROUND:
-            return self._core_count
-        return min(job.core_count, self._core_count)
+            return replace(job, cores=Cores(self._core_count))
+        return replace(job, cores=replace(job.cores, count=min(job.cores.count, self._core_count)))
+
+    def _take_cores(self, request: Cores) -> list[int]:
+        """Returns no core if too few are free. It prefers cores that are in use, which leaves the others whole."""
+        candidates = [core for core, count in self._free_slot_counts.items() if count >= request.slots_per_core]
+        if len(candidates) < request.count:
+            return []
+        cores = sorted(candidates, key=self._free_slot_counts.__getitem__)[: request.count]
+        for core in cores:
+            self._free_slot_counts[core] -= request.slots_per_core
+        return cores
 
     def _create_run(self, job: Job, cores: list[int]) -> Run:
         self._waiting_jobs.remove(job)
@@ -173,7 +197,8 @@ class Scheduler:
     def _wait_for_job(self) -> None:
         pid, wait_status, usage = os.wait4(-1, 0)
         run = self._runs_by_pid.pop(pid)
-        self._free_cores = sorted(self._free_cores + run.cores)
+        for core in run.cores:
+            self._free_slot_counts[core] += run.job.cores.slots_per_core
         run.duration_s = self.get_time_s() - run.start_s
         run.cpu_s = usage.ru_utime + usage.ru_stime
         statuses = {0: Status.PASSED, SKIPPED_EXIT_CODE: Status.SKIPPED}
