@@ -15,6 +15,6 @@ The feeds of a match are quoted alone, so their fixed routes can lack the capaci
 At first the console only quoted the fixed routes again just before the purchase, and compared the terms. A carrier that changed its tiers between those two calls went unnoticed, and so did any change before a repeated call.
 A precondition seemed to need a check in every carrier's offer, which was wrong: the votes already bring the tiers to the origin. It compares their digest with `expected_terms_digest` where it applies the price limit,
 so a new leader and a recovery reach the same verdict, and no other carrier needs an upgrade. The tiers themselves would have been up to 64 lists in each stored request.
-The console still quotes a new feed first, because a refusal uses up its ID.
+The second quote is gone, although a refusal uses up the feed's ID. It also broke three older reproductions (console-2, console-9): while a carrier was paused, the page reported an unknown outcome for a purchase that it had not sent.
 
 `ExpectedPathTest` and `ConsoleFiguresIT` have the cases.

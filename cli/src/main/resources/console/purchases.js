@@ -181,7 +181,6 @@ export class Purchases {
       origin,
       group_id,
       members,
-      first_call: firstCall,
       quote_first: firstCall && group !== purchase[0],
     }).catch((/** @type {Error} */ failure) => failure);
     const prefix = `Nothing was bought or changed at ${origin}`;

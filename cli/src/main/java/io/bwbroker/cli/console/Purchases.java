@@ -67,10 +67,6 @@ record Purchases(Viewer viewer, FeedIndex index) {
                 requestsById.put(member.getText("id"), member.getValue("request", ReservationRequest.class));
             }
         }
-        if (parameters.getFlag("first_call")) {
-            BrokerCalls.callEach(
-                    requestsById.entrySet(), member -> checkTerms(client, member.getKey(), member.getValue()));
-        }
         if (parameters.getFlag("quote_first")) {
             requestsById.forEach((requestId, request) -> requireAvailable(client, requestId, request));
         }
@@ -90,11 +86,16 @@ record Purchases(Viewer viewer, FeedIndex index) {
         if (request.diverseFrom() != null) {
             return;
         }
-        var refusal = quoteMember(client, request).refusal();
+        Quote quote = quoteMember(client, request);
+        var refusal = quote.refusal();
         if (refusal != null) {
             throw new HttpException(
                     409,
                     requestId + " is no longer available as quoted: " + refusal.reason() + ": " + refusal.detail());
+        }
+        if (request.expectedTermsDigest() != null
+                && !request.expectedTermsDigest().equals(quote.termsDigest())) {
+            throw new HttpException(409, "the refund terms of " + requestId + " have changed since the quote");
         }
     }
 
@@ -108,18 +109,6 @@ record Purchases(Viewer viewer, FeedIndex index) {
             }
         });
         return client.quote(Json.MAPPER.convertValue(body, ReservationRequest.class));
-    }
-
-    /** The origin checks the terms too, but its refusal would use up {@code requestId}. The group reports any other refusal. */
-    private static boolean checkTerms(BrokerClient client, String requestId, ReservationRequest request) {
-        if (request.expectedTermsDigest() == null) {
-            return true;
-        }
-        Quote quote = quoteMember(client, request);
-        if (quote.available() && !request.expectedTermsDigest().equals(quote.termsDigest())) {
-            throw new HttpException(409, "the refund terms of " + requestId + " have changed. Choose Quote again");
-        }
-        return true;
     }
 
     Reservation.Outcome fetchOutcome(Parameters parameters) {

@@ -107,20 +107,19 @@ class ConsoleFiguresIT extends ConsoleFixture {
         setRefundPercent(10);
         try {
             browser.click("#book");
-            browser.awaitText("#booking-result", "Nothing was bought.*refund terms of terms have changed");
+            browser.awaitText("#booking-result", "Nothing was bought.*terms was refused.*refund terms have changed");
             assertThat(listBookedReservations()).isEmpty();
 
             assertThat(showQuote()).contains("10% (o)");
             browser.click("#book");
-            browser.awaitText("#details", "^terms\n.*Confirmed");
+            browser.awaitText("#details", "^terms:r1\n.*Confirmed");
         } finally {
             setRefundPercent(100);
         }
     }
 
-    /** No quote precedes the purchase of a change, so only the origin compares the terms. */
     @Test
-    void originRefusesAChangeWhoseRefundTermsHaveChanged() throws Exception {
+    void asksAgainIfTheRefundTermsOfAChangeHaveChanged() throws Exception {
         reserveFeed("tiers", createFeed());
         openPanel("tiers");
         openChange();
