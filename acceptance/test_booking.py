@@ -109,6 +109,32 @@ class BookingTest(ClusterTestCase):
         [result] = self.book_row(0, "stadium-c,studio,1,no")
         self.assertEqual(result["reservation_id"], f"c/jelvane/{self.request_id}")
 
+    def test_moved_row_without_results_waits_for_its_old_origin(self):
+        retried_id, local_id, kept_id, new_id = (create_request_id() for _ in range(4))
+        schedule = ("--sync", "--yes", "--schedule", self.request_id)
+        kept_row = f"{kept_id},stadium-c,studio,1,no"
+        # The first ID of this row is refused by its origin, so no other carrier learns of it.
+        self.assert_command(1, "book", self.write_sheet(f"{retried_id},stadium-b,studio,21,no"), *schedule)
+        rows = [f"{self.request_id},stadium-b,studio,1,no", f"{retried_id},stadium-b,studio,1,no", kept_row]
+        self.assert_command(0, "book", self.write_sheet(*rows, f"{local_id},stadium-d,studio-d,1,no"), *schedule)
+        moved_rows = [row.replace("stadium-b", "stadium-c") for row in rows]
+        sheet_file = self.write_sheet(
+            *moved_rows, f"{local_id},stadium-c,studio-d,1,no", f"{new_id},stadium-c,studio,1,no"
+        )
+        results_file = sheet_file.with_name("sheet.results.csv")
+        with self.pause_domain("b"), self.pause_domain("d"):
+            for options in (schedule[2:], schedule):
+                results_file.unlink()
+                self.assert_command(2, "book", sheet_file, *options)
+                outcomes = [result["outcome"] for result in csv.DictReader(results_file.read_text().splitlines())]
+                self.assertEqual(outcomes, ["not_sent", "not_sent", "confirmed", "not_sent", "confirmed"])
+            # Neither a results file nor a reachable feed shows that this file has been booked before.
+            results_file.unlink()
+            self.assertIn("1 not_sent", self.assert_command(2, "book", self.write_sheet(moved_rows[0])))
+        self.assert_unknown_at("c")
+        for request_id in (self.request_id, retried_id, local_id):
+            self.assert_command(0, "release", request_id)
+
     def test_superscript_is_no_digit(self):
         sheet_file = self.write_sheet(f"{self.request_id},stadium-c,studio,6\u00b2,no")
         self.assertIn("gbps", self.assert_command(2, "book", sheet_file))

@@ -346,6 +346,21 @@ paths:
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/transit-lookups:
+    post:
+      operationId: lookUpTransit
+      tags: [customer]
+      summary: Get those of the caller's requests at another origin that this domain holds, carries or has carried
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/TransitLookup"}}}
+      responses:
+        "200":
+          description: The request IDs that were found.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TransitLookupResult"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/events:
     get:
       operationId: listEvents
@@ -1537,6 +1552,19 @@ components:
           items: {type: string}
           description: "The request IDs of the confirmed, unreleased backups. Absent if none. Neither list changes after its release."
         created_at: {$ref: "#/components/schemas/Time", description: "When the request arrived, or was negotiated again over 60 s later."}
+    TransitLookup:
+      type: object
+      additionalProperties: false
+      required: [origin, request_ids]
+      properties:
+        origin: {type: string}
+        request_ids: {type: array, minItems: 1, maxItems: 1500, items: {type: string}}
+    TransitLookupResult:
+      type: object
+      additionalProperties: true
+      required: [request_ids]
+      properties:
+        request_ids: {type: array, items: {type: string}}
     Quote:
       type: object
       additionalProperties: true

@@ -4,13 +4,18 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bwbroker.client.Transport.HttpCall;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 public final class BrokerClient implements AutoCloseable {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
     public static final int MAX_PAGE_SIZE = 1000;
+
+    private static final int MAX_LOOKUP_SIZE = 1_500;
+
+    private record TransitLookupResult(List<String> requestIds) {}
 
     private final Transport transport;
 
@@ -140,6 +149,17 @@ public final class BrokerClient implements AutoCloseable {
 
     public Quote quote(ReservationRequest request) {
         return send(new HttpCall("POST", "/v1/quotes", request, true), Quote.class);
+    }
+
+    /** Returns those of {@code requestIds} at the domain {@code origin} that this client's domain holds, carries or has carried. */
+    public Set<String> lookUpTransit(String origin, Collection<String> requestIds) {
+        Set<String> foundIds = new HashSet<>();
+        requestIds.stream().gather(Gatherers.windowFixed(MAX_LOOKUP_SIZE)).forEach(batch -> {
+            HttpCall call =
+                    new HttpCall("POST", "/v1/transit-lookups", Map.of("origin", origin, "request_ids", batch), true);
+            foundIds.addAll(send(call, TransitLookupResult.class).requestIds());
+        });
+        return foundIds;
     }
 
     /** Returns up to {@code limit} reservations after the cursor {@code after}, which is null for the first page. */

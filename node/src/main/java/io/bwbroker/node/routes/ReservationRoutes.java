@@ -3,6 +3,7 @@ package io.bwbroker.node.routes;
 import static io.bwbroker.node.http.Route.Access.CUSTOMER;
 
 import io.bwbroker.core.api.BrokerService;
+import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.node.documents.ReservationDocuments;
 import io.bwbroker.node.documents.ReservationRequests;
@@ -13,6 +14,7 @@ import io.bwbroker.node.http.RouteTable;
 import io.bwbroker.node.http.listing.Listings;
 import io.bwbroker.node.http.listing.ReservationPage;
 import io.bwbroker.node.http.listing.ReservationQuery;
+import io.bwbroker.node.http.listing.TransitLookup;
 import io.bwbroker.node.http.transport.Response;
 import io.bwbroker.proto.FeedStatus;
 import io.bwbroker.proto.GroupStatus;
@@ -26,7 +28,7 @@ import java.util.function.Consumer;
 public final class ReservationRoutes {
     private static final String RESERVATION_PATTERN = "/v1/reservations/{request_id}";
     private static final String GROUP_PATTERN = "/v1/groups/{group_id}";
-    private static final int MAX_GROUP_BODY_BYTES = 256 << 10;
+    private static final int MAX_BULK_BODY_BYTES = 256 << 10;
 
     private final BrokerService broker;
     private final String domain;
@@ -57,8 +59,12 @@ public final class ReservationRoutes {
         routes.add(new Route("GET", RESERVATION_PATTERN + "/refund", CUSTOMER, this::getRefund));
         routes.add(
                 Route.createWithParser("PUT", GROUP_PATTERN, CUSTOMER, ReservationRequests::parseGroup, this::putGroup)
-                        .withMaxBodyBytes(MAX_GROUP_BODY_BYTES));
+                        .withMaxBodyBytes(MAX_BULK_BODY_BYTES));
         routes.add(new Route("GET", GROUP_PATTERN, CUSTOMER, this::getGroup));
+        routes.add(Route.createWithParser(
+                        "POST", "/v1/transit-lookups", CUSTOMER, TransitLookup::parse, this::lookUpTransit)
+                .withMaxBodyBytes(MAX_BULK_BODY_BYTES)
+                .withLowPriority());
     }
 
     private void putReservation(ApiCall call, ReservationRequest request) {
@@ -157,6 +163,14 @@ public final class ReservationRoutes {
                         call,
                         HttpHeaderValues.APPLICATION_JSON,
                         history -> new ReservationPage(kind, history, domain, customer, query, nowMs / 1_000)));
+    }
+
+    private void lookUpTransit(ApiCall call, TransitLookup lookup) {
+        String customer = getCustomer(call);
+        call.<Long>callBrokerInline(
+                callback -> broker.read(DomainView::getTimeMs, callback),
+                _ -> listings.streamSnapshot(
+                        call, HttpHeaderValues.APPLICATION_JSON, history -> lookup.createSource(history, customer)));
     }
 
     private void fetchReservation(ApiCall call, Consumer<Reservation> onFound) {

@@ -187,6 +187,29 @@ class ReservationApiTest extends DomainFixture {
     }
 
     @Test
+    void looksUpTheCallersOwnRequests() {
+        JsonNode booked = client.reserve("booked", BODY).expectJson(201);
+        client.send("DELETE", "/v1/reservations/booked", "").expectJson(200);
+        String origin = booked.at("/hops/0/domain").asText();
+        String body = "{\"origin\": \"%s\", \"request_ids\": [\"unknown\", \"booked\"]}";
+
+        assertThat(client.send("POST", "/v1/transit-lookups", body.formatted(origin))
+                        .expectJson(200)
+                        .get("request_ids"))
+                .hasToString("[\"booked\"]");
+        assertThat(client.send("POST", "/v1/transit-lookups", body.formatted("other"))
+                        .expectJson(200)
+                        .get("request_ids"))
+                .isEmpty();
+        assertThat(client.withToken(OTHER_CUSTOMER_TOKEN)
+                        .send("POST", "/v1/transit-lookups", body.formatted(origin))
+                        .expectJson(200)
+                        .get("request_ids"))
+                .isEmpty();
+        client.send("POST", "/v1/transit-lookups", body.formatted("a/b")).expectJson(400);
+    }
+
+    @Test
     void quotesWithoutRecording() {
         JsonNode quote = client.send("POST", "/v1/quotes", BODY).expectJson(200);
         assertThat(quote.get("available").asBoolean()).isTrue();

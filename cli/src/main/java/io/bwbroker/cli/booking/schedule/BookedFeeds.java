@@ -1,6 +1,8 @@
 package io.bwbroker.cli.booking.schedule;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import io.bwbroker.cli.booking.Lookups;
 import io.bwbroker.cli.booking.RowFeeds;
@@ -23,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -31,22 +34,53 @@ import java.util.stream.Stream;
  *
  * @param unfinishedFeeds all unfinished feeds, for each origin whose listing was read to its end
  * @param omittedOrigins the origins that are down, and were not asked
+ * @param transitRowIds the rows that another carrier knows as a feed of an omitted origin
  */
 record BookedFeeds(
         OriginResults<Map<String, List<Feed>>> results,
         Map<BrokerClient, List<Feed>> unfinishedFeeds,
-        Set<String> omittedOrigins) {
+        Set<String> omittedOrigins,
+        Set<String> transitRowIds) {
     /** About as many lookups of a row cost as much as one page of the listing. */
     private static final int LOOKUPS_PER_PAGE = 25;
 
     static final int MAX_CONCURRENT_LOOKUPS = 32;
 
+    /** A refused ID is unknown to the carriers after the one that refused it, so a lookup there cannot stop at the first unused ID. */
+    private static final int MAX_TRANSIT_RETRY_COUNT = 8;
+
     static BookedFeeds fetch(Set<String> rowIds, FederationClient federation) {
         Map<BrokerClient, List<Feed>> others = new ConcurrentHashMap<>();
+        var results = federation.tryAllOrigins(origin -> fetchFeeds(origin, rowIds, others));
         return new BookedFeeds(
-                federation.tryAllOrigins(origin -> fetchFeeds(origin, rowIds, others)),
-                others,
-                federation.listOmittedOrigins());
+                results, others, federation.listOmittedOrigins(), fetchTransitRowIds(rowIds, results, federation));
+    }
+
+    /** The carrier of a feed's destination has a site, so it is among the origins. If one cannot tell, any row may be at an omitted origin. */
+    private static Set<String> fetchTransitRowIds(
+            Set<String> rowIds, OriginResults<Map<String, List<Feed>>> results, FederationClient federation) {
+        Set<String> omittedOrigins = federation.listOmittedOrigins();
+        if (omittedOrigins.isEmpty() || !results.failures().isEmpty()) {
+            return Set.of();
+        }
+        SetMultimap<String, String> rowIdsByRequestId = HashMultimap.create();
+        for (String rowId : rowIds) {
+            if (results.values().values().stream()
+                    .flatMap(feeds -> feeds.getOrDefault(rowId, List.of()).stream())
+                    .allMatch(Feed::isReleased)) {
+                IntStream.rangeClosed(0, MAX_TRANSIT_RETRY_COUNT)
+                        .forEach(retry -> rowIdsByRequestId.put(Lookups.createRetryId(rowId, retry), rowId));
+            }
+        }
+        Set<String> requestIds = Set.copyOf(rowIdsByRequestId.keySet());
+        OriginResults<List<String>> found = federation.tryAllOrigins(carrier -> omittedOrigins.stream()
+                .flatMap(origin -> carrier.lookUpTransit(origin, requestIds).stream())
+                .toList());
+        return (found.failures().isEmpty()
+                        ? found.values().values().stream().flatMap(List::stream)
+                        : requestIds.stream())
+                .flatMap(requestId -> rowIdsByRequestId.get(requestId).stream())
+                .collect(Collectors.toSet());
     }
 
     /** Throws unless every origin has answered. */

@@ -74,7 +74,7 @@ final class RowComparison {
                 || (feeds.stream().allMatch(Feed::isReleased)
                         && (!booked.results().failures().isEmpty()
                                 || schedule.provisional()
-                                || schedule.earlierResults().mayBeAtOmittedOrigin(row.requestId())))) {
+                                || mayBeAtOmittedOrigin(row)))) {
             String origins = String.join(", ", booked.listSilentOrigins());
             return rejectRow(row, Outcome.NOT_SENT, origins + " did not answer, and may have booked this request_id");
         }
@@ -107,6 +107,14 @@ final class RowComparison {
                     row, Outcome.CHANGED, origin + " has an unrelated feed with this request_id; use a new request_id");
         }
         return compareWithChange(row, feed, otherFeeds, origin);
+    }
+
+    /** No other carrier knows a feed that starts and ends at an omitted origin. */
+    private boolean mayBeAtOmittedOrigin(ScheduleRow row) {
+        return !booked.omittedOrigins().isEmpty()
+                && (booked.transitRowIds().contains(row.requestId())
+                        || schedule.earlierResults().mayBeAtOmittedOrigin(row.requestId())
+                        || booked.omittedOrigins().contains(federation.findOrigin(row.destination())));
     }
 
     /** Returns the feeds that may be the row's, the present one first. An ID is unique per origin only, so others can share it. */

@@ -82,6 +82,7 @@ final class ScheduleFinder {
         boolean provisional = knownName.isEmpty()
                 && !booked.listSilentOrigins().isEmpty()
                 && (booked.streamAll().findAny().isPresent()
+                        || !booked.transitRowIds().isEmpty()
                         || rowIds.stream().anyMatch(earlierResults::mayBeAtOmittedOrigin));
         List<Feed> deletedFeeds = new ArrayList<>();
         List<Feed> keptFeeds = new ArrayList<>();

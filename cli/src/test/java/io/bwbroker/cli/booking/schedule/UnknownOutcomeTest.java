@@ -42,7 +42,10 @@ class UnknownOutcomeTest {
                         Map.of()))
                 .toList();
         var booked = new BookedFeeds(
-                new OriginResults<>(new TreeMap<>(Map.of("a", Map.of())), new TreeMap<>()), Map.of(), Set.of());
+                new OriginResults<>(new TreeMap<>(Map.of("a", Map.of())), new TreeMap<>()),
+                Map.of(),
+                Set.of(),
+                Set.of());
         var endpoint = new DomainEndpoint("a", List.of(URI.create("https://127.0.0.1:1")), Path.of("ca.pem"));
         var federation = new FederationClient(Map.of("a", new BrokerClient(endpoint, "token")), Map.of("stadium", "a"));
         // A closed client opens no connection, and ends each call as a timeout does.

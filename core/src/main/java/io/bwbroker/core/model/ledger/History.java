@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,6 +135,14 @@ public record History(KeyValueView view) {
     /** Returns the holds of the committed attempts of {@code reservationIds}, released or not. It omits those of format version 3 or earlier. */
     public List<Hold> findCommittedHolds(Set<String> reservationIds) {
         return new CommitReader(view).findCommittedHolds(reservationIds);
+    }
+
+    /** Returns those of {@code reservationIds} that have an unresolved hold, or one that {@link #findCommittedHolds} returns. */
+    public Set<String> findAdmittedIds(Set<String> reservationIds) {
+        return Stream.concat(listHolds().stream(), findCommittedHolds(reservationIds).stream())
+                .map(hold -> hold.getAllocation().getReservationId())
+                .filter(reservationIds::contains)
+                .collect(Collectors.toSet());
     }
 
     /** Returns the next attempt records of committed attempts, released or not, whose hold passes {@code filter}. */
