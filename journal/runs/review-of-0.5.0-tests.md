@@ -24,7 +24,7 @@ and one displaced a reservation that had been confirmed since. `WitnessTest.aban
 | `WitnessTest.answerWaitsForAWriteQuorumUntilItsTimeout` | A call is answered without its deposit after 2 s beside silent witnesses. `answerWaitsForOneConnectedNeighbour` required 503. | A stated limit of the guarantees. |
 | `WriteOffLedgerChecker`, `WriteOffTest`, `test_money`, the audit | The two sides of a dead carrier may differ on a release that has crossed it. The audit accepts any credit up to the charge for a presumed hop behind an omitted domain, and a partial credit of a 410 there. | [Presumed credits](../decisions/presumed-credits.md). After the return, all ledgers must now agree. |
 | `DomainModel` | A credited record may change by an upstream presumption. | The earlier figures must remain in it. |
-| `FeedChecker` | A replacement of extra time that overlaps another part of its leg may count from its reservation instead of its segment. | Without this and the former tolerance for late reroutes, 2 of 300 seeds of `abstractBackendKeepsFeedInvariants` fail. The one that was read, 244, is this case. |
+| `FeedChecker` | A replacement of extra time that overlaps another part of its leg may count from its reservation instead of its segment. | Without this and the former tolerance for late reroutes, 2 of 300 seeds of `abstractBackendKeepsFeedInvariants` fail. The one that was read, 244, is this case. [The product was wrong](../bugs/feed/feed-overlapping-parts.md), and the tolerance is gone. |
 | `FederationModel` | The arrival of a `REFUSED` counts as progress toward the deadline, for every attempt. | The origin cannot act on it earlier. Seed 360 of `abstractBackendFinishesAroundADeadCarrier` failed that check before. |
 | The audit's `ReplacedLoads` | The holds of a revision count once with all that it replaces or releases. | That is the fix of feed-42. |
 | `test_booking` | `release` of a plain ID, and `--label`, succeed beside a silent carrier. No case reads a qualified ID meanwhile. | [Silent origins](../decisions/silent-origins.md). |

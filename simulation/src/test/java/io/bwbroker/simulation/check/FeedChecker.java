@@ -2,6 +2,8 @@ package io.bwbroker.simulation.check;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.LegSegments;
@@ -151,6 +153,7 @@ final class FeedChecker {
                     ? named.getStartS()
                     : feedStartS;
         }
+        long endS = old.getEndS();
         String segmentId = Reservations.getSegmentId(named);
         if (!segmentId.isEmpty()) {
             if (!Reservations.isUnreleased(old)) {
@@ -161,23 +164,13 @@ final class FeedChecker {
             List<FeedSegment> segments = LegSegments.listSegments(intent, named.getLegId()).stream()
                     .filter(segment -> segment.getRequestId().equals(segmentId))
                     .toList();
-            // A replacement of another part may have overwritten the segment, and the ID then stands for its
-            // reservation.
-            boolean isOverlapped = listMembers(old.getFeedId()).stream()
-                    .anyMatch(other -> Reservations.isUnreleased(other)
-                            && !other.getRequestId().equals(old.getRequestId())
-                            && other.getLegId().equals(old.getLegId())
-                            && Reservations.overlap(other, old));
-            if (isOverlapped
-                    && replacement.getEndS()
-                            == RequestChecker.computeEndS(replacement.getRequest(), startS, old.getEndS())) {
-                return;
-            }
-            if (!segments.isEmpty()) {
+            if (!segments.isEmpty() && segments.getLast().getEndS() > replacement.getArrivalMs() / 1000) {
                 startS = segments.getFirst().getStartS();
+                endS = segments.getLast().getEndS();
             }
-            long endS = segments.isEmpty() ? old.getEndS() : segments.getLast().getEndS();
-            if (endS != old.getEndS()) {
+            if (endS > old.getEndS()
+                    || (endS < old.getEndS()
+                            && carriesOtherTime(old, segments, intent, replacement.getArrivalMs() / 1000))) {
                 verify(
                         RequestChecker.computeEndS(replacement.getRequest(), startS, endS) == endS
                                 && (!replacement.getRequest().hasStartS()
@@ -199,10 +192,25 @@ final class FeedChecker {
             }
         }
         verify(
-                replacement.getEndS() == RequestChecker.computeEndS(replacement.getRequest(), startS, old.getEndS()),
+                replacement.getEndS() == RequestChecker.computeEndS(replacement.getRequest(), startS, endS),
                 "%s does not count its time from start_s=%s",
                 replacement,
                 startS);
+    }
+
+    /** Returns whether the leg needs {@code part} from {@code nowS} on for more than {@code extraTime}, or that is another reservation's. */
+    private boolean carriesOtherTime(Reservation part, List<FeedSegment> extraTime, FeedIntent intent, long nowS) {
+        RangeSet<Long> needed = new LegSegments(intent, part.getLegId()).getTime();
+        needed.remove(Range.lessThan(nowS));
+        extraTime.forEach(segment -> needed.remove(LegSegments.getTime(segment)));
+        listMembers(part.getFeedId()).stream()
+                .filter(other -> Reservations.isUnreleased(other)
+                        && other.getLegId().equals(part.getLegId())
+                        && !other.getRequestId().equals(part.getRequestId()))
+                .forEach(other -> needed.remove(Reservations.getInterval(other)));
+        return needed.intersects(Reservations.getInterval(part))
+                || !Reservations.getSegmentId(part).equals(extraTime.getFirst().getRequestId())
+                || Math.max(nowS, extraTime.getFirst().getStartS()) < part.getStartS();
     }
 
     private Reservation getReservation(String requestId) {

@@ -7,9 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.feed.LegSegments;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.proto.Event;
+import io.bwbroker.proto.Feed;
+import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.FeedSegment;
 import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
@@ -204,6 +208,114 @@ class NamedPartTest {
         feeds.awaitReply(feeds.scenario.release("extra")).getValue();
 
         assertThat(feeds.getFeed().getIntent().getEndS()).isEqualTo(START_S + 1_800 + 4_500);
+    }
+
+    /** Whether the longer match is still booked makes no difference. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void durationCountsFromWhatALongerMatchHasLeftOfTheExtraTime(boolean terminated) {
+        reserveMatchOverItsExtraTime();
+        if (terminated) {
+            feeds.terminateReservation("z", "longer");
+        }
+
+        feeds.reserve("other", createReplacement("extra").setDurationS(1_800));
+
+        assertThat(feeds.getFeed().getIntent().getEndS()).isEqualTo(START_S + 4_200 + 1_800);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void extraTimeGetsBackWhatALongerMatchGivesUp(boolean rerouted) {
+        reserveMatchOverItsExtraTime();
+        if (rerouted) {
+            feeds.cutLink(feeds.listLive(false).getLast().getPath(0));
+        }
+        feeds.reserve("shorter", createReplacement("longer").setDurationS(3_600));
+
+        feeds.awaitReply(feeds.scenario.release("extra")).getValue();
+
+        assertThat(feeds.listLive(false)).extracting(Reservation::getRequestId).containsExactly("shorter");
+        assertThat(feeds.getFeed().getIntent().getEndS()).isEqualTo(START_S + 3_600);
+    }
+
+    /** The revision keeps the extension's reservation whole, and clips the match to start after it. */
+    @Test
+    void releaseOfCoveredExtraTimeDuringARevisionKeepsTheMatch() {
+        feeds.reserve("feed", createRequest());
+        feeds.extend("extra", "feed");
+        feeds.reserve("later", createReplacement("feed").setStartS(START_S + 4_200));
+        feeds.scenario.dropTypes(Signal.Type.COMMITTED);
+        var _ = feeds.startRevision("repair", FeedRevision.getDefaultInstance());
+        feeds.scenario.runForMs(900);
+
+        feeds.scenario.release("extra");
+        feeds.scenario.dropTypes();
+        feeds.scenario.runForMs(3_000);
+        feeds.awaitReply(feeds.scenario.release("extra")).getValue();
+
+        assertThat(feeds.getFeed().getIntent().getStartS()).isEqualTo(START_S + 4_200);
+        feeds.assertWhole();
+    }
+
+    /** The earlier move leaves the last 15 minutes of the first extension in the reservation of the second. */
+    @Test
+    void replacementOfMovedExtraTimeKeepsThatOfItsCarrier() {
+        feeds.reserve("feed", createRequest());
+        List.of("first", "second", "third").forEach(requestId -> feeds.extend(requestId, "feed"));
+        feeds.revise(FeedRevision.newBuilder().setStartS(START_S + 900));
+
+        feeds.reserve("same", createReplacement("first"));
+
+        assertThat(LegSegments.listSegments(feeds.getFeed().getIntent(), ""))
+                .extracting(FeedSegment::getRequestId)
+                .containsExactly("", "same", "second", "third");
+    }
+
+    @Test
+    void feedDoesNotEndInReleasedTime() {
+        feeds.reserve("feed", createRequest());
+        feeds.extend("first", "feed");
+        feeds.extend("second", "feed");
+        feeds.awaitReply(feeds.scenario.release("first")).getValue();
+
+        feeds.reserve("later", createReplacement("second").setStartS(START_S + 9_000));
+
+        assertThat(feeds.getFeed().getIntent().getEndS()).isEqualTo(START_S + 3_600);
+    }
+
+    /** After the move, two reservations carry the extra time with which the feed then starts. */
+    @Test
+    void releaseOfTheLastPrimaryKeepsTheIntervalWhateverItsReservations() {
+        feeds.reserve("feed", createRequest());
+        feeds.revise(FeedRevision.newBuilder().setBackup(true));
+        feeds.extend("first", "feed");
+        feeds.extend("second", "feed");
+        feeds.revise(FeedRevision.newBuilder().setStartS(START_S - 600));
+        feeds.awaitReply(feeds.scenario.release("first")).getValue();
+        feeds.awaitReply(feeds.scenario.release("feed")).getValue();
+        assertThat(feeds.getFeed().getIntent().getStartS()).isEqualTo(START_S + 4_800);
+
+        feeds.awaitReply(feeds.scenario.release("second")).getValue();
+
+        assertThat(feeds.listLive(false)).isEmpty();
+        assertThat(feeds.getFeed().getIntent())
+                .returns(START_S + 4_800, FeedIntent::getStartS)
+                .returns(START_S + 6_600, FeedIntent::getEndS);
+    }
+
+    @Test
+    void releaseOfMovedExtraTimeWithWhichTheFeedStartsShortensIt() {
+        feeds.reserve("feed", createRequest());
+        feeds.extend("first", "feed");
+        feeds.extend("second", "feed");
+        feeds.awaitReply(feeds.scenario.release("feed")).getValue();
+        feeds.revise(FeedRevision.newBuilder().setStartS(START_S + 4_800).setBackup(true));
+
+        feeds.awaitReply(feeds.scenario.release("first")).getValue();
+
+        assertThat(feeds.getFeed().getIntent().getStartS()).isEqualTo(START_S + 6_600);
+        assertThat(feeds.getHealth()).isEqualTo(Feed.Health.OK);
     }
 
     @Test
@@ -416,6 +528,12 @@ class NamedPartTest {
         }
         feeds.revise(FeedRevision.newBuilder().setStartS(START_S + delayS));
         return byRevision ? "feed:r0" : "extra";
+    }
+
+    private void reserveMatchOverItsExtraTime() {
+        feeds.reserve("feed", createRequest());
+        feeds.extend("extra", "feed");
+        feeds.reserve("longer", createReplacement("feed").setDurationS(4_200));
     }
 
     private void reserveTwoDelayedExtensions() {

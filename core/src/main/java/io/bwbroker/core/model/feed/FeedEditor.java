@@ -1,6 +1,8 @@
 package io.bwbroker.core.model.feed;
 
 import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Extension;
@@ -15,6 +17,7 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.TimeRelease;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -107,6 +110,7 @@ public final class FeedEditor {
         if (Reservations.isPrimary(member) && !editIntent().hasEarlierTime(old, member)) {
             FeedTerms.applyReplacement(feed, member);
         }
+        uncoverOtherParts(old, Reservations.getInterval(member), member.getArrivalMs() / 1000);
         editIntent().replaceTime(old, getLegState(old.getLegId()).getExclusiveTime(old), member);
         replacedById.put(member.getRequestId(), old);
         return this;
@@ -260,10 +264,29 @@ public final class FeedEditor {
                             .reduce(startS, Math::min);
         }
         TimeRelease release = createRelease(released, Range.closedOpen(startS, released.getEndS()), releasedAtS);
+        uncoverOtherParts(released, LegSegments.createRange(0, 0), releasedAtS);
         FeedIntent before = feed.getIntent();
         applyRelease(release);
         if (!feed.getIntent().equals(before)) {
             feed.addRecentReleases(release);
+        }
+    }
+
+    /** The undelivered time that {@code old} gives up, which is all but {@code keptTime}, returns to the latest other reservation that has it. */
+    private void uncoverOtherParts(Reservation old, Range<Long> keptTime, long nowS) {
+        RangeSet<Long> givenUp =
+                TreeRangeSet.create(List.of(LegSegments.createRange(Math.max(nowS, old.getStartS()), old.getEndS())));
+        givenUp.remove(keptTime);
+        List<Reservation> others = getLegState(old.getLegId()).listBooked().stream()
+                .filter(other -> !other.getRequestId().equals(old.getRequestId())
+                        && givenUp.intersects(Reservations.getInterval(other)))
+                .sorted(Comparator.comparingLong(Reservation::getArrivalMs).reversed())
+                .toList();
+        for (Reservation other : others) {
+            givenUp.subRangeSet(Reservations.getInterval(other))
+                    .asRanges()
+                    .forEach(time -> editIntent().uncoverTime(old, other, time));
+            givenUp.remove(Reservations.getInterval(other));
         }
     }
 

@@ -13,18 +13,22 @@ import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedLeg;
 import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.FeedSegment;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the difference between a feed's intent and its reservations into the members and releases of a transaction. See docs/customer/feeds.md. */
@@ -176,6 +180,13 @@ public final class FeedPlanner {
                 .setBookedMicros(bookedMicros)
                 .setSpentMicros(spentMicros)
                 .setMayShareLinks(Reservations.isImpaired(old, nowS) && !isCarriedByOtherLegs(old));
+        FeedSegment extraTime = Reservations.findExtraTime(old);
+        if (extraTime != null
+                && !reroute.getIsExtraTime()
+                && NamedPart.resolve(state, old, nowS).isWhole()) {
+            // Another part covers some of it, and may give that back.
+            reroute.setIsExtraTime(true).setSegment(extraTime);
+        }
         reroute.getEffectiveRequestBuilder().clearPath();
         reroute.getRequestBuilder().setReroute(true).setMaxPriceMicros(limitMicros - spentMicros);
         return reroute.build();
@@ -239,10 +250,7 @@ public final class FeedPlanner {
             remainder.getEffectiveRequestBuilder().clearReplaces();
         }
         if (old.getRequestId().equals(named.getRequestId())) {
-            // It joins another chain, so that releasing each reservation that the feed has listed leaves nothing.
-            state.listBooked(old.getLegId()).stream()
-                    .filter(other -> other.getEndS() > nowS && !Reservations.isExtraTime(other))
-                    .findFirst()
+            findChainToJoin(part, old.getLegId(), intent)
                     .ifPresent(other -> remainder
                             .setOriginalRequestId(Reservations.getOriginalId(other))
                             .setBranch(other.getBranch() + '1'));
@@ -254,6 +262,27 @@ public final class FeedPlanner {
             terms.setMaxPriceMicros(old.getTotalMicros()).setImplicitPriceLimit(true);
         }
         return remainder.build();
+    }
+
+    /**
+     * The remainder {@code part} joins another chain, so that releasing each reservation that the feed has listed leaves nothing. It prefers
+     * one that carries the same segment, and needs none if the IDs of booked extra time stand for all of it.
+     */
+    private Optional<Reservation> findChainToJoin(Part part, String legId, FeedIntent intent) {
+        List<Reservation> booked = state.listBooked(legId);
+        Set<String> extraIds = booked.stream()
+                .filter(Reservations::isExtraTime)
+                .map(Reservations::getSegmentId)
+                .collect(Collectors.toSet());
+        RangeSet<Long> unnamedTime = TreeRangeSet.create();
+        LegSegments.listSegments(intent, legId).stream()
+                .filter(segment -> segment.getStartS() < part.endS
+                        && part.startS < segment.getEndS()
+                        && !extraIds.contains(segment.getRequestId()))
+                .forEach(segment -> unnamedTime.add(LegSegments.getTime(segment)));
+        return booked.stream()
+                .filter(other -> !unnamedTime.isEmpty() && other.getEndS() > nowS && !Reservations.isExtraTime(other))
+                .min(Comparator.comparing(other -> !unnamedTime.intersects(Reservations.getInterval(other))));
     }
 
     /** Clips the leg's reservations to the remaining interval, and then closes the gaps between them, without spanning one of {@code splitTimesS}. */

@@ -352,6 +352,11 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
         return time;
     }
 
+    /** Returns whether another booked reservation of its leg overlaps {@code part}. */
+    public boolean sharesTime(Reservation part) {
+        return !getExclusiveTime(part).encloses(Reservations.getInterval(part));
+    }
+
     /** Returns the time of {@code part} that no other booked reservation of its leg has. */
     RangeSet<Long> getExclusiveTime(Reservation part) {
         return getUncarriedTime(part.getLegId(), Reservations.getInterval(part), part.getRequestId());

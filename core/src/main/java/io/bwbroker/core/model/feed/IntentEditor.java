@@ -106,7 +106,9 @@ public final class IntentEditor {
         LegSegments leg = getLeg(legId);
         Range<Long> oldRun = leg.findRun(Reservations.getInterval(old));
         boolean keepsExtraTime = Reservations.isExtraTime(replacement) || replacement.getEndS() <= old.getEndS();
-        List<FeedSegment> replacedExtraTime = LegSegments.listExtraTime(intent, old);
+        // A replacement that continues the chain of old has named other extra time, which old also carries.
+        List<FeedSegment> replacedExtraTime =
+                replacement.getOriginalRequestId().isEmpty() ? LegSegments.listExtraTime(intent, old) : List.of();
         List<FeedSegment> keptExtraTime = leg
                 .listWithin(createRange(
                         Math.max(old.getStartS(), replacement.getStartS()),
@@ -130,6 +132,30 @@ public final class IntentEditor {
                             ? createRange(intent.getStartS(), Math.min(old.getStartS(), intent.getEndS()))
                             : Reservations.getInterval(replacement));
             replaceRun(oldRun, run, touchesInterval(replacement), arrivalS);
+            if (hasEarlierTime) {
+                // The feed must not end in time that was released before old.
+                intent.setEndS(leg.getTime().subRangeSet(getInterval()).span().upperEndpoint());
+            }
+        }
+    }
+
+    /** {@code old} has covered {@code time} of {@code other}, and gives it up. That time belongs to {@code other} again. */
+    void uncoverTime(Reservation old, Reservation other, Range<Long> time) {
+        LegSegments leg = getLeg(old.getLegId());
+        FeedSegment stored = Reservations.findExtraTime(other);
+        FeedSegment extraTime = stored == null ? null : LegSegments.shiftSegment(stored, intent.getShiftS());
+        for (FeedSegment covered : leg.listWithin(time)) {
+            if (!covered.hasRequestIdHash() && covered.getRequestId().equals(Reservations.getSegmentId(old))) {
+                leg.putSegment(
+                        LegSegments.addValues(createSegment(covered.getStartS(), covered.getEndS()), intent, other));
+                if (extraTime != null) {
+                    Range<Long> ownTime = createRange(
+                            Math.max(covered.getStartS(), extraTime.getStartS()),
+                            Math.min(covered.getEndS(), extraTime.getEndS()));
+                    leg.putSegment(LegSegments.addValues(LegSegments.moveSegment(extraTime, ownTime), intent, other));
+                }
+                putLeg(old.getLegId(), leg);
+            }
         }
     }
 

@@ -15,7 +15,7 @@ import java.util.List;
  * @param present the last replacement that the origin has made of the named reservation, or else that reservation. For extra time that
  *     has moved, it is a reservation that carries some of it.
  * @param startS is before the start of {@code present} if that has taken over a running reservation
- * @param isWhole the time is that of {@code present}, or of both halves into which the release of extra time has split it
+ * @param isWhole the time is all that only {@code present} carries, or that of both halves into which the release of extra time has split it
  */
 public record NamedPart(Reservation named, Reservation present, long startS, long endS, boolean isWhole) {
     /** {@code named} belongs to {@code feed}. */
@@ -35,7 +35,15 @@ public record NamedPart(Reservation named, Reservation present, long startS, lon
         if (isOwn
                 && undelivered.asRanges().stream().allMatch(Reservations.getInterval(version)::encloses)
                 && undelivered.enclosesAll(getNeededTime(feed, version, nowS))) {
-            return whole;
+            // The replacement of another part may have covered some of it.
+            return undelivered.isEmpty()
+                    ? whole
+                    : new NamedPart(
+                            named,
+                            version,
+                            Math.max(whole.startS, segments.getFirst().getStartS()),
+                            segments.getLast().getEndS(),
+                            true);
         }
         if (segments.isEmpty()) {
             // The extra time is released. A reservation that still has its ID must be replaced all the same.

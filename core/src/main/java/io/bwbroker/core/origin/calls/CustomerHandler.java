@@ -398,10 +398,11 @@ public final class CustomerHandler {
             Operation replacement = findOperation(state.findUndecidedReplacement(present));
             Transaction.Member change = findOperation(state.findUndecidedChange(
                     StoreKeys.createFeedKey(present.getCustomer(), Reservations.getFeedId(present))));
-            Operation other =
-                    change == null || (change.getTransaction().isDecided() && !movesExtraTime(change, getExisting(key)))
-                            ? replacement
-                            : change;
+            Operation other = change == null
+                            || (change.getTransaction().isDecided()
+                                    && !movesExtraTime(change, getExisting(key), present))
+                    ? replacement
+                    : change;
             if (other != null) {
                 other.addListener(call, _ -> call.runHandler(retry));
                 return;
@@ -450,14 +451,17 @@ public final class CustomerHandler {
                 : null;
     }
 
-    /** Returns whether {@code named} is extra time, and other reservations will carry it once {@code change} is confirmed. */
-    private boolean movesExtraTime(Transaction.Member change, Reservation named) {
+    /** Returns whether {@code named} is extra time, and {@code present} may carry other time than that once {@code change} is confirmed. */
+    private boolean movesExtraTime(Transaction.Member change, Reservation named, Reservation present) {
         return Reservations.isExtraTime(named)
                 && change.getTransaction().listChanges().stream()
                         .anyMatch(revision -> revision.getFeedId().equals(named.getFeedId())
                                 && revision.hasIntent()
-                                && revision.getIntent().getShiftS()
-                                        != feeds.getFeed(named).getIntent().getShiftS());
+                                && (revision.getIntent().getShiftS()
+                                                != feeds.getFeed(named)
+                                                        .getIntent()
+                                                        .getShiftS()
+                                        || feeds.getFeed(named).sharesTime(present)));
     }
 
     private void awaitReleases(List<ByteString> keys, PendingCall<Reservation> call, Runnable onReleased) {
