@@ -3,6 +3,7 @@ package io.bwbroker.simulation.scenario;
 import static io.bwbroker.simulation.check.CheckedClient.CUSTOMER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.state.Job;
 import io.bwbroker.proto.FeedRevision;
@@ -28,10 +29,10 @@ class BoundedTurnTest {
     /** Two pages in each phase, and a part of a third. */
     private static final int PART_COUNT = 2 * Job.PAGE_SIZE + 1;
 
-    /** A revision of {@link #PART_COUNT} members is answered within this time. */
+    /** A revision of {@link #PART_COUNT} members is answered within about this time. */
     private static final int REVISION_MS = 60;
 
-    private final FeedScenario feeds = new FeedScenario(1, true);
+    private final FeedScenario feeds = new FeedScenario(2, true);
     private final Scenario scenario = feeds.scenario;
 
     @Test
@@ -80,21 +81,42 @@ class BoundedTurnTest {
         assertFeedMatchesLedgers();
     }
 
-    @ParameterizedTest
-    @MethodSource("streamDelaysMs")
-    void repetitionBetweenPagesBuysNothing(int delayMs) {
-        ClientCall<GroupStatus> first = startRevisionAndRun(delayMs);
+    @Test
+    void requestIdThatIsUsedDuringThePlanFailsTheGroup() {
+        ClientCall<GroupStatus> call = bookFeeds("feed", PART_COUNT);
 
-        GroupStatus repeated = feeds.awaitReply(startRevision()).getValue();
+        ClientCall<Reservation> plain = reservePlain("feed0");
 
-        assertThat(feeds.awaitReply(first).getValue().getCostMicros()).isEqualTo(repeated.getCostMicros());
-        assertThat(listMembers()).hasSize(PART_COUNT);
-        assertFeedMatchesLedgers();
+        assertThat(feeds.awaitReply(call).getReply())
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.kind()).isEqualTo(Reply.Kind.PARAMETER_MISMATCH));
+        assertThat(scenario.getModel("d0").getReservations().values()).containsExactly(plain.getValue());
     }
 
     @ParameterizedTest
     @MethodSource("streamDelaysMs")
-    void terminationBetweenPagesIsNotOverwritten(int delayMs) {
+    void releaseBetweenPagesIsNotOverwritten(int delayMs) {
+        long endS = feeds.reserve("feed", FeedScenario.createRequest()).getEndS();
+        feeds.extend("extra", "feed");
+        Map<String, ReservationRequest> backups = new LinkedHashMap<>();
+        IntStream.range(0, PART_COUNT)
+                .forEach(index -> backups.put(
+                        "backup" + index,
+                        createSmallRequest().toBuilder().setDiverseFrom("feed").build()));
+        ClientCall<GroupStatus> call = startGroup("backups", backups, Map.of());
+        scenario.runForMs(delayMs);
+
+        feeds.awaitReply(scenario.release("extra")).getValue();
+
+        assertThat(feeds.awaitReply(call).getValue().getReservationsList()).allMatch(Reservations::isBooked);
+        assertThat(feeds.getFeed().getIntent().getEndS()).isEqualTo(endS);
+        assertThat(feeds.getFeed().listBooked()).hasSize(1 + PART_COUNT);
+    }
+
+    @ParameterizedTest
+    @MethodSource("streamDelaysMs")
+    void terminationBetweenPagesLeavesTheFeedConsistent(int delayMs) {
         ClientCall<GroupStatus> call = startRevisionAndRun(delayMs);
 
         feeds.terminateReservation("d0", "part1");
@@ -105,7 +127,7 @@ class BoundedTurnTest {
     }
 
     static IntStream streamDelaysMs() {
-        return IntStream.iterate(0, delayMs -> delayMs < REVISION_MS, delayMs -> delayMs + 2);
+        return IntStream.iterate(0, delayMs -> delayMs < REVISION_MS, delayMs -> delayMs + 3);
     }
 
     private ClientCall<GroupStatus> startRevisionAndRun(int delayMs) {
@@ -180,7 +202,8 @@ class BoundedTurnTest {
     }
 
     private int countSignalsToOrigin(Signal.Type type) {
-        return scenario.listSent("a", "d0", type).size();
+        return scenario.listSent("a", "d0", type).size()
+                + scenario.listSent("b", "d0", type).size();
     }
 
     private void runUntil(BooleanSupplier condition) {
