@@ -11,6 +11,7 @@ import io.bwbroker.core.broker.warmup.SimulatedEnvironment;
 import io.bwbroker.core.model.codec.SignalCodec;
 import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.model.store.MemoryStore;
+import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.DomainDescriptor;
@@ -123,7 +124,12 @@ public final class SignalPathBenchmark {
         public void insert(ByteString key, MessageLite value) {}
 
         @Override
-        public void put(ByteString key, MessageLite value) {}
+        public void put(ByteString key, MessageLite value) {
+            // A leader compares the neighbours' evidence with this row.
+            if (Table.EPOCHS.containsKey(key)) {
+                super.put(key, value);
+            }
+        }
 
         @Override
         public void delete(ByteString key) {}
