@@ -38,6 +38,7 @@
 - [Keeping callers from occupying the state thread](decisions/edge-loop.md)
 - [Markers instead of timers, and one queue for all work](decisions/path-markers.md)
 - [A busy leader stays the leader](decisions/busy-leader.md)
+- [Bounded turns of the state thread](decisions/bounded-turns.md)
 - [A leader with a throttled uplink](decisions/throttled-leader.md)
 - [Measuring the uplink in the kernel, and links that deliver in bursts](decisions/uplink-measurement.md)
 - [Changes at the limit on live reservations](decisions/live-limit.md)

@@ -9,7 +9,7 @@ a processor ([stop-5](../bugs/stop/stop-5-quadratic-backups.md)), a flood of 48,
 
 | Option | Result |
 | --- | --- |
-| Page the plan, decision and confirmation of a group | Not built. Each is one atomic entry, from which failover and recovery derive the group's phase. It would also leave every other long turn, and a starved processor stretches any bound. |
+| Page the plan, decision and confirmation of a group | Built [later](bounded-turns.md). Each is one atomic entry, from which failover and recovery derive the group's phase. It would also leave every other long turn, and a starved processor stretches any bound. |
 | The state thread announces long work, and repeats that within the turn | Tried earlier: one of three runs still had an election. Each long loop needs a call, and class loading has none. |
 | End an iteration's queued tasks after 20 ms | Built and removed before it was measured. A follower's fetch waits in the same queue, so the leader would look punctual and still not answer. |
 | Followers wait while the leader's kernel acknowledges data | A paused process would never be replaced. |
@@ -34,4 +34,4 @@ A leader that lags now counts a sync as slow only if it exceeds the lag.
 
 ## What is left
 
-A turn is not bounded. With 5% of a processor, a group of 256 members with the largest labels, whose entries have 1.4 and 2.9 MB, still got no answer within 8 s, and the leader's other calls wait for its turns.
+[Pages](bounded-turns.md) have since shortened the turns. Without them, with 5% of a processor, a group of 256 members with the largest labels, whose entries have 1.4 and 2.9 MB, still got no answer within 8 s, and the leader's other calls waited for its turns.

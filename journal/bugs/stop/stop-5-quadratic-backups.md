@@ -9,7 +9,7 @@ every reservation. The health of a feed compared every backup with every part of
 **Fix.** A transaction loads each feed once, `BackupLegs` indexes the legs once, and health and diversity are computed by route. The row cache holds
 up to 8,192 rows or 16 MiB, which costs a leader that much more heap.
 
-The members of a group also start 32 at a time, and a worker thread encodes a large answer.
+Each step of a group is also [prepared in pages](../../decisions/bounded-turns.md), which `BoundedTurnTest` covers, and a worker thread encodes a large answer.
 
 **Test.** `limits_without_election.py` books such groups on real processes, and allows no election. The simulation has no
 processor time, so it cannot show this.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Extension;
@@ -17,6 +18,7 @@ import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.simulation.check.ClientCall;
+import io.bwbroker.simulation.federation.AbstractGroup;
 import io.bwbroker.simulation.federation.CommittedLog;
 import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.LinkedHashMap;
@@ -70,6 +72,18 @@ class LargeFeedTest {
         assertThat(reads.subList(65, 100))
                 .allMatch(read ->
                         read.getReply() instanceof Reply.Failure<?> failure && failure.kind() == Reply.Kind.OVERLOADED);
+    }
+
+    /** The known issue stop-5. No entry should exceed one batch. */
+    @Test
+    void expectedFailureEntryGrowsWithTheGroup() {
+        feeds.reserve("feed", createRequest().putAllLabels(createLabels()));
+        AbstractGroup.Snapshot start = scenario.getGroup("d0").createSnapshot();
+
+        addBackups(256).getValue();
+
+        assertThat(scenario.getGroup("d0").listEntriesAfter(start))
+                .anyMatch(entry -> entry.length > 4 * LeaderLog.MAX_BATCH_BYTES);
     }
 
     @Test
