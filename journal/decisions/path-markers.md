@@ -27,7 +27,8 @@ What passes a hop's own queue is the session's heartbeat, which it sends from a 
 | **Record it at once, and queue its signal** | A waiting release keeps only its key and a permit, so their number needs no limit |
 | Let downstream domains accept any earlier time | A neighbour could date every release back |
 | Announce a hash of the waiting releases | Not built. A dishonest origin would announce all of its reservations, so it proves no more than a flag. |
-| **Announce that releases wait, and accept that much, up to 10 minutes** | The bound on a dishonest neighbour grows from 1 to 11 minutes. A new leader downstream starts counting again. |
+| Announce that releases wait, and accept that much, up to 10 minutes | Built and removed: a new leader downstream started counting again, and so [refunded less](../bugs/money/money-31-waiting-release-after-failover.md). |
+| **State the wait in the `RELEASE`, and accept up to 10 minutes** | The bound on a dishonest neighbour grows from 1 to 11 minutes, as with announcements. |
 
 A release waits for one replication round in each domain, and a hold for one in all, so the window keeps a separate least round trip for releases.
 

@@ -3,7 +3,6 @@ package io.bwbroker.core.signalling;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.names.Identifiers;
-import io.bwbroker.core.state.AnnouncedWaits;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.NeighbourBudget;
 import io.bwbroker.core.state.PathMonitor;
@@ -27,7 +26,6 @@ final class MarkerRelay implements PathMonitor.Transport {
     private final FeatureLevels featureLevels;
     private final SignalPrefetcher prefetcher;
     private final PathMonitor monitor;
-    private final AnnouncedWaits announcedWaits;
     private final NeighbourBudget budget = new NeighbourBudget(NeighbourBudget.MAX_SIGNAL_BYTES);
 
     MarkerRelay(
@@ -37,8 +35,7 @@ final class MarkerRelay implements PathMonitor.Transport {
             SignalSender sender,
             FeatureLevels featureLevels,
             SignalPrefetcher prefetcher,
-            PathMonitor monitor,
-            AnnouncedWaits announcedWaits) {
+            PathMonitor monitor) {
         this.domainId = domainId;
         this.log = log;
         this.environment = environment;
@@ -46,7 +43,6 @@ final class MarkerRelay implements PathMonitor.Transport {
         this.featureLevels = featureLevels;
         this.prefetcher = prefetcher;
         this.monitor = monitor;
-        this.announcedWaits = announcedWaits;
     }
 
     @Override
@@ -56,17 +52,12 @@ final class MarkerRelay implements PathMonitor.Transport {
 
     @Override
     public void sendMarker(List<String> path, long sentMs) {
-        PathMarker marker = createMarker(path).setSentMs(sentMs).build();
+        PathMarker marker = PathMarker.newBuilder()
+                .addDomains(domainId)
+                .addAllDomains(path)
+                .setSentMs(sentMs)
+                .build();
         log.runWhenAllDurable(() -> sendToNeighbour(path.getFirst(), marker));
-    }
-
-    void announceWaitingReleases(List<String> path) {
-        sendToNeighbour(
-                path.getFirst(), createMarker(path).setReleasesWaiting(true).build());
-    }
-
-    private PathMarker.Builder createMarker(List<String> path) {
-        return PathMarker.newBuilder().addDomains(domainId).addAllDomains(path);
     }
 
     /** Drops {@code marker} if too many of {@code neighbourId} are waiting. Its sender repeats it. */
@@ -85,13 +76,6 @@ final class MarkerRelay implements PathMonitor.Transport {
         // Its evidence may have been lost, and markers that never return leave the neighbour only its backstop.
         if (!featureLevels.hasLevel(neighbourId, MIN_FEATURE_LEVEL)) {
             featureLevels.setLevel(neighbourId, MIN_FEATURE_LEVEL);
-        }
-        if (marker.getReleasesWaiting() && !marker.getReturning()) {
-            announcedWaits.recordAnnouncement(neighbourId);
-            if (index + 1 < domains.size()) {
-                sendToNeighbour(domains.get(index + 1), marker);
-            }
-            return;
         }
         long byteCount = (long) BYTES_PER_DOMAIN * domains.size();
         if (budget.hasCapacity(neighbourId, byteCount)) {

@@ -122,15 +122,7 @@ public final class Participant implements NeighbourListener {
         stalls = new StallMonitor(participations, sender, scheduler, environment);
         prefetcher = new SignalPrefetcher(reader);
         PathMonitor pathMonitor = scheduler.getOutbox().getPathMonitor();
-        markers = new MarkerRelay(
-                domainId,
-                log,
-                environment,
-                sender,
-                featureLevels,
-                prefetcher,
-                pathMonitor,
-                clockGuard.getAnnouncedWaits());
+        markers = new MarkerRelay(domainId, log, environment, sender, featureLevels, prefetcher, pathMonitor);
         pathMonitor.setTransport(markers);
         for (LoggedHold hold : state.getHolds().getLoggedHolds()) {
             LocalAttempt local =
@@ -194,13 +186,11 @@ public final class Participant implements NeighbourListener {
 
     /** As {@link #release}, in this domain alone. The signal waits for a later call of that. */
     public void recordRelease(LocalAttempt local, LogRecord.Builder record) {
-        releases.recordRelease(local, createRelease(record.getReservation()), record);
+        Signal release = createRelease(record.getReservation()).toBuilder()
+                .setReleaseWaitS(ClockGuard.MAX_RELEASE_WAIT_S)
+                .build();
+        releases.recordRelease(local, release, record);
         holds.scheduleQueueCheck();
-    }
-
-    /** Tells the domains of {@code path} that releases wait for it here. */
-    public void announceWaitingReleases(List<String> path) {
-        markers.announceWaitingReleases(path);
     }
 
     private Signal createRelease(Reservation releasing) {

@@ -22,14 +22,15 @@ record ReleaseFacts(DomainState state, LeaderLog log, ClockGuard clockGuard, Bro
     /** The time of a write-off is in the upstream ledgers, so no delay changes it. A reconciliation reports the claimed disruption. */
     long selectReleaseTimeS(LocalAttempt local, Hold hold, Signal signal) {
         long claimedS = signal.getReleasedAtS();
-        long boundedS = clockGuard.boundReleaseTimeS(local.getUpstreamDomain(), claimedS);
+        if (local.isOrigin()) {
+            return claimedS;
+        }
+        long boundedS = clockGuard.boundReleaseTimeS(claimedS, signal.getReleaseWaitS());
         boolean fixed = signal.getDisruptionsList().stream().anyMatch(Disruptions::isWriteOff)
                 && (claimedS >= local.getEndS()
                         || claimsCrossedRelease(local, signal)
                         || Disruptions.affectInterval(signal.getDisruptionsList(), local.getStartS(), local.getEndS()));
-        if (local.isOrigin()
-                || boundedS == claimedS
-                || (fixed && claimedS >= hold.getBillingTimeS() && claimedS < boundedS)) {
+        if (boundedS == claimedS || (fixed && claimedS >= hold.getBillingTimeS() && claimedS < boundedS)) {
             return claimedS;
         }
         environment.logEvent(
@@ -37,6 +38,12 @@ record ReleaseFacts(DomainState state, LeaderLog log, ClockGuard clockGuard, Bro
                 local.getReservationId(),
                 "released_at from " + local.getUpstreamDomain() + " differs by " + (claimedS - boundedS) + " s");
         return boundedS;
+    }
+
+    /** A release that a replacement or a group carries out has the time of that request, and has waited at the origin for its confirmation. */
+    int selectWaitS(LocalAttempt local, Signal signal) {
+        long elapsedS = local.isOrigin() ? environment.getDomainTimeMs() / 1000 - signal.getReleasedAtS() : 0;
+        return Math.clamp(Math.max(signal.getReleaseWaitS(), elapsedS), 0, ClockGuard.MAX_RELEASE_WAIT_S);
     }
 
     /** Returns whether {@code signal} is a plain release of unused time, whose write-off only fixes its time. Feature level 0 sends those. */

@@ -90,6 +90,7 @@ record ReleaseHandler(
         boolean deferred = signal.getCreditDeferred() || signal.hasPresumerIndex();
         AttemptRecord.Builder released = ReleaseStatuses.beginRelease(
                         attemptRecord, facts.selectReleaseTimeS(local, hold, signal), deferred)
+                .setReleaseWaitS(facts.selectWaitS(local, signal))
                 .setRefundsTotal(record.getReservation().getNeverConfirmed());
         if (ReleaseFacts.claimsCrossedRelease(local, signal)
                 && released.getReleasedAtS() != clockGuard.boundEventTimeS(released.getReleasedAtS())) {
@@ -292,6 +293,7 @@ record ReleaseHandler(
                     released,
                     updated.clearDisruptions().addAllDisruptions(merged).build());
         }
+        updated.setReleaseWaitS(Math.max(released.getReleaseWaitS(), signal.getReleaseWaitS()));
         if (signal.hasReplacementAttempt() && released.getReplacementAttempt().isEmpty()) {
             updated.setReplacementAttempt(signal.getReplacementAttempt());
         } else if (signal.hasReplacementAttempt()

@@ -23,6 +23,7 @@ record ReleaseSender(LeaderLog log, SignalSender sender) {
         Signal.Builder signal = Disruptions.addDisruptions(
                         createSignal(Signal.Type.RELEASE, local), released.getDisruptionsList())
                 .setReleasedAtS(released.getReleasedAtS())
+                .setReleaseWaitS(released.getReleaseWaitS())
                 .setCreditDeferred(deferred)
                 .setAcceptsWithdrawals(released.getAcceptsWithdrawals() && ReleaseStatuses.awaitsCredit(released))
                 .addAllReceipts(sender.limitReceipts(local, released.getReleaseReceiptsList()));

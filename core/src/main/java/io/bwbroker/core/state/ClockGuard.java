@@ -19,6 +19,9 @@ public final class ClockGuard {
     /** The delay up to which a domain accepts its neighbour's time for an event, instead of its own. */
     public static final long MAX_SIGNAL_DELAY_S = 60;
 
+    /** The most that a release's wait at its origin adds to that, and so the most that a neighbour gains by inventing one. */
+    public static final int MAX_RELEASE_WAIT_S = 600;
+
     private static final long HORIZON_LAG_S = 86_400;
     private static final long MIN_HORIZON_LAG_S = 3_600;
     private static final long MAX_LARGE_RETRACTION_S = 30 * 86_400;
@@ -28,7 +31,6 @@ public final class ClockGuard {
     private final Scheduler scheduler;
     private final BrokerEnvironment environment;
     private final BrokerOptions options;
-    private final AnnouncedWaits announcedWaits;
     /** The verified Unix time minus the monotonic time. */
     private long offsetMs;
 
@@ -48,11 +50,6 @@ public final class ClockGuard {
         this.scheduler = scheduler;
         this.environment = environment;
         this.options = options;
-        this.announcedWaits = new AnnouncedWaits(scheduler);
-    }
-
-    public AnnouncedWaits getAnnouncedWaits() {
-        return announcedWaits;
     }
 
     /** Called once, when the state is bootstrapped. */
@@ -98,9 +95,9 @@ public final class ClockGuard {
         return boundTimeS(claimedS, MAX_SIGNAL_DELAY_S);
     }
 
-    /** As {@link #boundEventTimeS}, for a release that may have waited upstream of {@code neighbourId}. */
-    public long boundReleaseTimeS(String neighbourId, long claimedS) {
-        return boundTimeS(claimedS, MAX_SIGNAL_DELAY_S + announcedWaits.getWaitS(neighbourId));
+    /** As {@link #boundEventTimeS}, for a release that is said to have waited {@code waitS} at its origin. */
+    public long boundReleaseTimeS(long claimedS, int waitS) {
+        return boundTimeS(claimedS, MAX_SIGNAL_DELAY_S + Math.clamp(waitS, 0, MAX_RELEASE_WAIT_S));
     }
 
     private long boundTimeS(long claimedS, long maxDelayS) {

@@ -6,7 +6,6 @@ import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Outage;
-import io.bwbroker.proto.PathMarker;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
@@ -21,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Releases, groups and reroutes wait for the same window as setups. */
 class AdmissionTest {
@@ -32,9 +32,10 @@ class AdmissionTest {
             Set.of());
     private final SignalNetwork network = scenario.federation.getNetwork();
 
-    /** The releases are 90 s of work for d1. */
-    @Test
-    void waitingReleaseKeepsTheTimeOfItsCallInEveryDomain() {
+    /** The releases are 90 s of work for d1, and the leader of {@code failingDomainId} crashes after 80 s. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "d0", "d1", "d2"})
+    void waitingReleaseKeepsTheTimeOfItsCallInEveryDomain(String failingDomainId) {
         List<String> requestIds = reserveAll(150);
         network.setProcessingTimeUs("d1", 300_000);
         requestIds.forEach(id -> scenario.client.release(scenario.getLeader("d0"), id));
@@ -44,9 +45,14 @@ class AdmissionTest {
 
         scenario.runForMs(80_000);
         assertThat(findReservation("r149").getPhase()).isEqualTo(Reservation.Phase.RELEASING);
+        if (!failingDomainId.isEmpty()) {
+            scenario.crashLeader(failingDomainId);
+        }
         scenario.runForMs(80_000);
 
-        assertThat(scenario.listSent("d0", "d1", Signal.Type.RELEASE)).hasSizeLessThan(150 + WINDOW_SIZE);
+        if (failingDomainId.isEmpty()) {
+            assertThat(scenario.listSent("d0", "d1", Signal.Type.RELEASE)).hasSizeLessThan(150 + WINDOW_SIZE);
+        }
         assertThat(requestIds).map(this::findReservation).allSatisfy(released -> {
             assertThat(released.getPhase()).isEqualTo(Reservation.Phase.RELEASED);
             assertThat(List.of("d0", "d1", "d2"))
@@ -117,33 +123,31 @@ class AdmissionTest {
                 .containsOnly("spare");
     }
 
-    /** An announcement counts from its arrival, lapses after 60 s, and adds at most 600 s. */
+    /** The stated wait adds between 0 and 600 s to the 60 s that a signal may take. */
     @ParameterizedTest
     @CsvSource({
-        "0, 0, 100, false",
-        "100, 0, 150, true",
-        "100, 0, 200, false",
-        "100, 70, 150, false",
-        "800, 0, 700, false"
+        "0, 100, false",
+        "100, 150, true",
+        "100, 200, false",
+        "-100, 50, true",
+        "800, 650, true",
+        "800, 700, false"
     })
-    void acceptsEarlierTimeOnlyFromAnnouncedWait(
-            int announcedS, int gapS, int claimedDelayS, boolean expectedAccepted) {
+    void acceptsEarlierTimeOnlyWithinTheStatedWait(int waitS, int claimedDelayS, boolean expectedAccepted) {
         reserveAll(1);
-        scenario.runForMs(200_000);
-        for (int timeS = 0; timeS <= announcedS; timeS += 50) {
-            scenario.runForMs(timeS == 0 ? 0 : 50_000);
-            PathMarker.Builder marker =
-                    PathMarker.newBuilder().addAllDomains(List.of("d1", "d2")).setReleasesWaiting(true);
-            scenario.deliver("d1", "d2", Signal.newBuilder().setMarker(marker).build());
-        }
-        scenario.runForMs(gapS * 1000L);
+        scenario.runForMs(800_000);
         scenario.dropSignals(envelope -> envelope.matches("d1", "d2", Signal.Type.RELEASE)
                 || envelope.from().equals("d2"));
         scenario.release("r0");
         Signal release = scenario.listSent("d1", "d2", Signal.Type.RELEASE).getFirst();
         long claimedS = release.getReleasedAtS() - claimedDelayS;
         scenario.deliver(
-                "d1", "d2", release.toBuilder().setReleasedAtS(claimedS).build());
+                "d1",
+                "d2",
+                release.toBuilder()
+                        .setReleasedAtS(claimedS)
+                        .setReleaseWaitS(waitS)
+                        .build());
 
         assertThat(getReleasedAtS("d2", findReservation("r0")) == claimedS).isEqualTo(expectedAccepted);
     }

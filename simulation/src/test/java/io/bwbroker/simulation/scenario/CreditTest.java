@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.within;
 import com.google.common.collect.ImmutableMap;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.ledger.ReleaseStatuses;
+import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Disruption;
@@ -59,18 +60,20 @@ class CreditTest {
 
     @ParameterizedTest
     @CsvSource(textBlock = """
-            d3-destination, l0 l1 l2, 100
-            d3-destination, l0 l1 l2, 50
-            d3-destination, l0 l1 l2, 0
-            d3-destination, in out, 100
-            d3-destination, in out, 50
-            d3-destination, in out, 0
-            t-destination, in, 100
-            t-destination, in, 50
-            d1-destination, l0, 100
-            d1-destination, l0, 50
+            d3-destination, l0 l1 l2, 100, 700
+            d3-destination, l0 l1 l2, 50, 700
+            d3-destination, l0 l1 l2, 0, 700
+            d3-destination, in out, 100, 700
+            d3-destination, in out, 50, 700
+            d3-destination, in out, 0, 700
+            t-destination, in, 100, 700
+            t-destination, in, 50, 700
+            d1-destination, l0, 100, 700
+            d1-destination, l0, 50, 700
+            d3-destination, l0 l1 l2, 50, 70
+            t-destination, in, 50, 70
             """)
-    void delayedCommitChargesNoSecondTwice(String destination, String linkIds, int refundPercent) {
+    void delayedCommitChargesNoSecondTwice(String destination, String linkIds, int refundPercent, int delayS) {
         if (refundPercent == 100) {
             removeTiers();
         } else {
@@ -85,7 +88,7 @@ class CreditTest {
                 createReplacement("old")
                         .setDestination(destination)
                         .setPath(Path.newBuilder().addAllLinks(List.of(linkIds.split(" ")))));
-        base.runForMs(70_000);
+        base.runForMs(delayS * 1000L);
 
         deliverAllSignals();
 
@@ -100,7 +103,10 @@ class CreditTest {
             assertThat(credit.getAmountMicros()).as(domainId).isCloseTo(expectedMicros, within(1L));
             assertThat(credit.getBillingTimeS())
                     .as(domainId)
-                    .isEqualTo(domainId.equals("d0") ? takeoverS : credit.getTimeMs() / 1000);
+                    .isEqualTo(
+                            domainId.equals("d0") || delayS < ClockGuard.MAX_RELEASE_WAIT_S
+                                    ? takeoverS
+                                    : credit.getTimeMs() / 1000);
         }
     }
 
@@ -635,7 +641,7 @@ class CreditTest {
                 createReplacement("old")
                         .setDestination("t-destination")
                         .setPath(Path.newBuilder().addLinks("in")));
-        base.runForMs(70_000);
+        base.runForMs(700_000);
         deliverAllSignals();
         long expectedMicros = scenario.getNetMicros(domainId, "old");
 

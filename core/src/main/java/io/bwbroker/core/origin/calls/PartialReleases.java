@@ -150,7 +150,6 @@ public final class PartialReleases {
             }
             Transaction transaction = transactions.createTransaction(group.build(), members);
             transaction.appendRequests();
-            transaction.getMembers().getFirst().addContinuation(releases.announceWait(ending));
             transaction.queueGroupNegotiation();
             transaction
                     .getMembers()

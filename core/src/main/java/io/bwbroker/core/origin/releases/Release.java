@@ -130,9 +130,7 @@ public final class Release extends Operation {
         }
         releases.participant.recordRelease(local, releases.feeds.createRecord(reservation, /* receipt= */ null));
         depositReservation();
-        WaitAnnouncer.WaitingPath path = releases.waitAnnouncer.addRelease(local.listDownstreamDomains());
         permit.runWhenGranted(() -> {
-            path.removeRelease();
             Reservation stored = Objects.requireNonNull(releases.log.findReservation(key));
             sendSignal(releases.attempts.parseAttempt(stored), stored, permit);
         });

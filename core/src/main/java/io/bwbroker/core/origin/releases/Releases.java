@@ -13,7 +13,6 @@ import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.Reservation;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +36,6 @@ public final class Releases {
     final Attempts attempts;
     final Resumption resumption;
     final Supersessions supersessions;
-    final WaitAnnouncer waitAnnouncer;
 
     private final Map<ByteString, Release> releasesByKey = new HashMap<>();
 
@@ -55,7 +53,6 @@ public final class Releases {
         this.feeds = feeds;
         this.flowControl = flowControl;
         this.attempts = attempts;
-        this.waitAnnouncer = new WaitAnnouncer(scheduler, participant);
         this.resumption = resumption;
         this.supersessions = new Supersessions(log, scheduler, participant, attempts, resumption);
     }
@@ -83,16 +80,6 @@ public final class Releases {
             release.start(releasing);
         }
         return release;
-    }
-
-    /** Tells the domains of {@code booked} that their releases wait here, until the returned action has run. */
-    public Runnable announceWait(List<Reservation> booked) {
-        List<WaitAnnouncer.WaitingPath> paths = booked.stream()
-                .map(attempts::parseAttempt)
-                .filter(local -> !local.isLast())
-                .map(local -> waitAnnouncer.addRelease(local.listDownstreamDomains()))
-                .toList();
-        return () -> paths.forEach(WaitAnnouncer.WaitingPath::removeRelease);
     }
 
     /** Returns the release of {@code row}, and starts it unless it is in progress. Returns null unless the row is now {@code RELEASING}. */
