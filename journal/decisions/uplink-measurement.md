@@ -80,3 +80,15 @@ Three real nodes in a network namespace with `tc htb`, on a 32-core machine with
 | The leader, 1 Mbit/s | 1 | 13.4 s | 0.05 s | 7.1 s |
 | Every link, 5 Mbit/s, one node killed | 0 | | 0.97 s | 1.7 s |
 | Every link, 500 kbit/s, one client with groups | 0 | | 0.10 s | 3.7 s |
+
+### Failover
+
+One domain of three JVM nodes on the same machine, at a load of 125 to 160. Three alternating runs of each commit, each with five kills and one pause of the leader. The table has the median and the range in ms.
+
+| | `4c695a28` | `5808ceea` |
+| --- | --- | --- |
+| Killed, until another node leads | 79 (48 to 137) | 83 (49 to 124) |
+| Killed, until the next confirmation | 132 (71 to 182) | 129 (81 to 156) |
+| Paused, until another node leads | 526 (519 to 533) | 530 (528 to 531) |
+
+An earlier series of the same size was worse: 97 (38 to 154) against 56 (39 to 88) ms until another node led. Only `4c695a28` had an AOT cache in it, and the slow cases were successors that had just restarted.
