@@ -73,7 +73,9 @@ final class RecoverySignalFilter implements SignalFilter {
     @Override
     public boolean interceptSignal(LocalAttempt local, AttemptSignal signal, boolean active) {
         return switch (signal.type()) {
-            case HOLD -> interceptAdmission(local) || (!active && lostAttempts.interceptHold(local, signal));
+            case HOLD ->
+                interceptAdmission(local)
+                        || (!active && (replacesHeldAttempt(signal) || lostAttempts.interceptHold(local, signal)));
             case PROBE, QUOTE -> interceptAdmission(local);
             case COMMIT -> active ? releases.awaitReplacedRelease(local) : interceptCommit(local, signal.toMessage());
             case INQUIRE -> local.isOrigin() && !active && interceptPresumption(local);
@@ -83,6 +85,16 @@ final class RecoverySignalFilter implements SignalFilter {
             case RELEASE -> interceptRelease(local);
             default -> false;
         };
+    }
+
+    /**
+     * Only a confirmed reservation is replaced, so this domain has lost that commit, and maybe its vote on {@code hold}. Without the commit it
+     * would make another offer, and reject the {@code COMMIT} of the first forever. Its {@code INQUIRE} returns the commit.
+     */
+    private boolean replacesHeldAttempt(AttemptSignal hold) {
+        ByteString key = hold.extension().getContext().getReplacedAttempt();
+        LocalAttempt replaced = key.isEmpty() ? null : LocalAttempt.parse(key, records.domainId());
+        return replaced != null && participant.findHold(replaced) != null;
     }
 
     /** The vote would commit an inherited attempt, whose request a lost state may have refused. The origin repeats its {@code RECOVER}. */

@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.Envelope;
+import io.bwbroker.simulation.federation.FederationSpec;
+import io.bwbroker.simulation.federation.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,6 +69,62 @@ class RollbackTest {
         scenario.rollBack(domainId, snapshot);
         scenario.start(domainId);
         scenario.finish();
+    }
+
+    /**
+     * d2 has lost the commit of "old" and its vote on "new", and no witness has a later position. The next leader of d1 repeats the {@code HOLD}
+     * of "new", for which d2 must not make another offer.
+     */
+    @Test
+    void keepsVoteOnReplacementOfLostCommit() {
+        assertThat(replaceAndListOutcomes(/* rollsBack= */ true))
+                .isEqualTo(replaceAndListOutcomes(/* rollsBack= */ false));
+    }
+
+    /** Returns the phases and the hops of the old reservation and of its replacement. */
+    private static List<List<Object>> replaceAndListOutcomes(boolean rollsBack) {
+        FederationSpec spec = FederationSpec.createChain(3, 3, RollbackScenario.CAPACITY_MBPS);
+        // The offer of a replacement then carries what the tiers keep.
+        spec.editTerms("d2").addRefundTiers(RefundTier.newBuilder().setRefundPercent(33));
+        RollbackScenario scenario = new RollbackScenario(spec);
+        scenario.runForMs(2_000);
+        scenario.federation
+                .getNetwork()
+                .setBorderInterceptor(envelope -> envelope.from().equals("d2")
+                        && envelope.parseBorderMessage().hasSignedPosition());
+        scenario.dropSignals("d1", "d2", Signal.Type.COMMIT);
+        ReservationRequest request = scenario.createRequest(1_000).toBuilder()
+                .setStartS(Scheduler.EPOCH_MS / 1000 + 3_600)
+                .build();
+        ClientCall<Reservation> old = scenario.checker.reserve("d0", "old", request);
+        Snapshot snapshot = scenario.createSnapshot("d2");
+        scenario.deliverAllSignals();
+        scenario.await(old);
+        ReservationRequest replacement = ReservationRequest.newBuilder()
+                .setReplaces("old")
+                .setMbps(6_000)
+                .build();
+        scenario.federation
+                .getNetwork()
+                .setInterceptor(envelope -> envelope.signal().getType() == Signal.Type.COMMIT);
+        scenario.checker.reserve("d0", "new", replacement);
+        scenario.runForMs(100);
+        if (rollsBack) {
+            scenario.rollBack("d2", snapshot);
+            scenario.start("d2");
+            scenario.runForMs(100);
+        }
+        scenario.getGroup("d1").electLeader(0);
+        scenario.runForMs(100);
+        scenario.deliverAllSignals();
+        scenario.finish();
+
+        return Stream.of(
+                        scenario.checker.reserve("d0", "old", request),
+                        scenario.checker.reserve("d0", "new", replacement))
+                .map(call -> scenario.await(call).getValue())
+                .map(outcome -> List.<Object>of(outcome.getPhase(), outcome.getHopsList()))
+                .toList();
     }
 
     @Test
