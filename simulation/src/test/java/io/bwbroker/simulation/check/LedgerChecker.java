@@ -53,7 +53,7 @@ final class LedgerChecker {
 
     /**
      * Requires that {@code old}, whose replacement has got 201, is released unless its path was unreachable for a call of {@code callTimeMs}.
-     * An origin finds that a path answers again within {@link Limits#DEADLINE_MS}, its longest resend interval.
+     * An origin finds that a path answers again within {@link Limits#DEADLINE_MS}, its longest interval between markers.
      */
     static void checkReplacedIsReleased(FederationModel model, Reservation old, long callTimeMs, long nowMs) {
         List<String> path = old.getHopsList().stream().map(Hop::getDomain).toList();
@@ -62,6 +62,7 @@ final class LedgerChecker {
                         || model.getReachability()
                                 .wasUnreachable(
                                         path,
+                                        CheckedClient.getReservationId(path.getFirst(), old.getRequestId()),
                                         CheckedClient.getReservationId(path.getFirst(), old.getReplacedBy()),
                                         callTimeMs - Limits.DEADLINE_MS,
                                         nowMs),

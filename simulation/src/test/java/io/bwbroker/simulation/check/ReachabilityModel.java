@@ -8,8 +8,10 @@ import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.FaultLog;
 import io.bwbroker.simulation.federation.SimulatedNode;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Records when a path was unreachable: one of its borders had no session, or its origin was paused or had to repeat an unanswered signal. That counts only together with an injected fault on the path. */
@@ -27,6 +29,9 @@ final class ReachabilityModel {
     /** When the first {@code COMMIT} was sent, by reservation ID. */
     private final Map<String, Long> commitTimesMs = new HashMap<>();
 
+    /** The reservation IDs whose {@code RELEASE} their origin has repeated. */
+    private final Set<String> repeatedReleaseIds = new HashSet<>();
+
     private FaultLog faults;
 
     /** {@code sender} belongs to the origin of {@code attempt}. */
@@ -36,6 +41,9 @@ final class ReachabilityModel {
         }
         if (!sentSignals.put(sender, List.of(signal.getAttempt(), signal.getType()))) {
             repetitionTimesMs.put(attempt.getDomainsList(), sender.getSimulationTimeMs());
+            if (signal.getType() == Signal.Type.RELEASE) {
+                repeatedReleaseIds.add(Envelope.getReservationId(attempt));
+            }
         }
     }
 
@@ -50,16 +58,17 @@ final class ReachabilityModel {
     }
 
     /**
-     * Returns whether {@code path} was unreachable after {@code sinceMs} for the release that follows the commit of {@code replacementId}.
-     * An origin with a long resend interval finds the path silent before it repeats anything.
+     * Returns whether {@code path} was unreachable after {@code sinceMs} for the release of {@code oldId}, which follows the commit of {@code replacementId}.
+     * An origin with a long resend interval finds the path silent before it repeats anything. While its markers are lost, it repeats that release more rarely.
      */
-    boolean wasUnreachable(List<String> path, String replacementId, long sinceMs, long nowMs) {
+    boolean wasUnreachable(List<String> path, String oldId, String replacementId, long sinceMs, long nowMs) {
         if (!faults.hasAffected(path, sinceMs)) {
             return false;
         }
         long commitMs = commitTimesMs.getOrDefault(replacementId, sinceMs);
         long minDisconnectedMs = Math.max(sinceMs, commitMs);
         return (sinceMs <= commitMs + SILENCE_MS && commitMs + SILENCE_MS <= nowMs)
+                || repeatedReleaseIds.contains(oldId)
                 || repetitionTimesMs.getOrDefault(path, Long.MIN_VALUE) >= sinceMs
                 || resumeTimesMs.getOrDefault(path.getFirst(), Long.MIN_VALUE) >= sinceMs
                 || IntStream.range(1, path.size())

@@ -3,6 +3,7 @@ package io.bwbroker.simulation.check;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.bwbroker.core.api.DomainView;
@@ -21,9 +22,12 @@ import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.StateHeader;
 import io.bwbroker.simulation.federation.CommittedLog.Write;
+import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.Federation;
+import io.bwbroker.simulation.federation.FederationSpec;
 import io.bwbroker.simulation.federation.Observer;
 import io.bwbroker.simulation.federation.SimulatedDomain;
 import io.bwbroker.simulation.federation.SimulatedNode;
@@ -62,6 +66,14 @@ public final class RecoveryChecker implements Observer {
     /** The reservation IDs of the members of each group, by the ID of a reservation with the group's name. */
     private final Map<String, List<String>> memberIdsByGroup = new HashMap<>();
 
+    /** The reservation IDs of the members within their origin, which only a deposit returns. */
+    private final Set<String> localMemberIds = new HashSet<>();
+
+    /** The reservation IDs whose first {@code COMMIT} an isolated origin has sent, until their group is answered with a witness. */
+    private final Set<String> unwitnessedCommitIds = new HashSet<>();
+
+    private final Set<ByteString> decidedAttempts = new HashSet<>();
+
     public RecoveryChecker(Federation federation) {
         this.federation = federation;
     }
@@ -75,6 +87,14 @@ public final class RecoveryChecker implements Observer {
         }
         for (DomainView.LinkLoad link : node.getBroker().getLocalView().listLinks()) {
             verify(link.peakTotalMbps() <= link.capacityMbps(), "%s has overbooked %s", node, link);
+        }
+    }
+
+    @Override
+    public void onSignalSent(SimulatedNode node, Envelope envelope) {
+        Signal signal = envelope.signal();
+        if (signal.getType() == Signal.Type.COMMIT && decidedAttempts.add(signal.getAttempt()) && isIsolated(node)) {
+            unwitnessedCommitIds.add(Envelope.getReservationId(Envelope.parseAttempt(signal.getAttempt())));
         }
     }
 
@@ -92,6 +112,11 @@ public final class RecoveryChecker implements Observer {
                 requests.keySet().stream()
                         .map(requestId -> CheckedClient.getReservationId(originId, requestId))
                         .toList());
+        requests.forEach((requestId, request) -> {
+            if (findDestination(originId, request).equals(FederationSpec.getDestination(originId))) {
+                localMemberIds.add(CheckedClient.getReservationId(originId, requestId));
+            }
+        });
         Map<String, Reservation> earlier = Map.copyOf(outcomes);
         return callLeader(
                 originId,
@@ -239,10 +264,26 @@ public final class RecoveryChecker implements Observer {
             checkSuccessor(outcome, reservations.get(id));
         });
         memberIdsByGroup.forEach((groupId, memberIds) -> verify(
-                chargedIds.containsAll(memberIds) || Collections.disjoint(chargedIds, memberIds),
+                Collections.disjoint(chargedIds, memberIds)
+                        || memberIds.stream().allMatch(id -> chargedIds.contains(id) || mayBeLost(id, memberIds)),
                 "only a part of the group %s is charged",
                 groupId));
         new CheckedFederation(federation, model, null).checkReplicasAgree();
+    }
+
+    /** As {@link #isIsolated}: no other domain has a copy of a local member whose siblings were committed without a witness. */
+    private boolean mayBeLost(String memberId, List<String> memberIds) {
+        return localMemberIds.contains(memberId) && !Collections.disjoint(unwitnessedCommitIds, memberIds);
+    }
+
+    /** Returns the empty string for the replacement of a reservation without a known outcome. */
+    private String findDestination(String originId, ReservationRequest request) {
+        return request.hasReplaces()
+                ? outcomes.getOrDefault(
+                                CheckedClient.getReservationId(originId, request.getReplaces()),
+                                Reservation.getDefaultInstance())
+                        .getDestination()
+                : request.getDestination();
     }
 
     private static boolean isIdle(SimulatedDomain domain) {
@@ -282,6 +323,9 @@ public final class RecoveryChecker implements Observer {
         for (Reservation member : group.getReservationsList()) {
             String id = CheckedClient.getReservationId(node.getDomain().getId(), member.getRequestId());
             recordAnswer(node, id, earlier.get(id), member);
+            if (!Outcomes.isPending(member) && !isIsolated(node)) {
+                unwitnessedCommitIds.remove(id);
+            }
         }
     }
 

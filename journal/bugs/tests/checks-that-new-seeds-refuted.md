@@ -1,0 +1,8 @@
+# Checks that new seeds refuted
+
+Each check required more than the product promises. [dead-24](../dead/dead-24-release-kept-by-a-later-domain.md) is another.
+
+| Seed | History | The check now |
+| --- | --- | --- |
+| 300959 of `abstractBackendKeepsFeedInvariants` | With 20% loss, the `RELEASE` of a replaced reservation had no answer for 10 s. A retry of the replacement got 201 beside `releasing`, as promised for a silent path. The checker inferred silence from a repetition in the last 4 s, but the markers were lost too, which delays the repetition by their round trip. | Also counts the path as silent if that very `RELEASE` has been repeated. An injected fault on the path is still required. |
+| 300246 of `keepsPromisesWhileWitnessesChange` | The only witness of an origin failed over. The origin committed a group without waiting for the deposit of its local member, and lost all disks 11 ms later. No copy of that member existed, which is a stated limit of the guarantees. | Excuses only a local member whose sibling got its first `COMMIT` without a witness session, and only until the group is answered with one. |
