@@ -52,6 +52,21 @@ class RestoreDifferentialTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void lossOfDataChangesNothing(int seed) {
+        checkRestores(seed, List.of());
+    }
+
+    static IntStream listLateNeighbourSeeds() {
+        return listSeeds().filter(seed -> seed % 5 == 0);
+    }
+
+    /** The other neighbour's records then precede all deposits. */
+    @ParameterizedTest
+    @MethodSource("listLateNeighbourSeeds")
+    void lossOfDataChangesNothingBesideALateNeighbour(int seed) {
+        checkRestores(seed, List.of(seed % 2 == 0 ? "a" : "b"));
+    }
+
+    private void checkRestores(int seed, List<String> lateIds) {
         random = new SplittableRandom(seed);
         List<Snapshot> backups = new ArrayList<>(List.of(scenario.createSnapshot("d0")));
         Snapshot neighbourBackup = scenario.createSnapshot("a");
@@ -73,10 +88,14 @@ class RestoreDifferentialTest {
             scenario.restore("d0", backups.get(backupIndex));
             if (restoresNeighbour) {
                 scenario.restore("a", neighbourBackup);
-                scenario.startAndResume("d0", "a");
-            } else {
-                scenario.startAndResume("d0");
             }
+            for (String lateId : lateIds) {
+                scenario.stop(lateId);
+                scenario.start("d0", lateId.equals("a") ? "b" : "a");
+                scenario.runForMs(5_000);
+                scenario.start(lateId);
+            }
+            scenario.startAndResume(restoresNeighbour ? new String[] {"d0", "a"} : new String[] {"d0"});
             scenario.runForMs(5_000);
 
             Map<String, Object> actual = describeOrigin();
