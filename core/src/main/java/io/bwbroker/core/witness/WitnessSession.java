@@ -93,6 +93,9 @@ final class WitnessSession {
     private boolean hasCaughtUp;
 
     private long sentId = UNKNOWN_ID;
+    /** The last argument of {@link #rewindTo}. The rejections of the other cancelled batches repeat it. */
+    private long rewoundId = UNKNOWN_ID;
+
     private long acknowledgedId;
     private long acknowledgedRecordCount;
     private DepositAcknowledgement lastAcknowledgement = DepositAcknowledgement.getDefaultInstance();
@@ -181,8 +184,11 @@ final class WitnessSession {
         long firstPreviousId = openBatches.getFirst().message.getPreviousId();
         if (acknowledgement.getPreviousId() == firstPreviousId && lastId < firstPreviousId) {
             completeRequest(openBatches.removeFirst());
-            cancelBatches();
-            sentId = lastId;
+            rewindTo(lastId);
+        } else if (lastId < acknowledgement.getPreviousId() && lastId == acknowledgedId && lastId != rewoundId) {
+            // An earlier batch was lost. The timeouts would repeat each batch after its successor was rejected, and
+            // never catch up.
+            rewindTo(lastId);
         }
         while (!openBatches.isEmpty() && openBatches.getFirst().getEndId() <= lastId) {
             completeRequest(openBatches.removeFirst());
@@ -306,6 +312,13 @@ final class WitnessSession {
         if (lastAnswerMs - request.startMs < TIMEOUT_MS) {
             endStall();
         }
+    }
+
+    /** Sends the chunks after {@code lastId} again. */
+    private void rewindTo(long lastId) {
+        cancelBatches();
+        sentId = lastId;
+        rewoundId = lastId;
     }
 
     private void cancelBatches() {

@@ -100,6 +100,24 @@ class WitnessTest {
         }
     }
 
+    /** The witness rejects every batch that follows the lost one, and new ones keep coming. */
+    @Test
+    void lostBatchDoesNotDelayTheLaterOnes() {
+        WitnessScenario hub = new WitnessScenario(1);
+        hub.reserveLocally("first");
+        hub.dropDepositsAndPositionsTo(List.of("n0"));
+        hub.startRequest("lost", HUB);
+        hub.base.runForMs(50);
+        hub.dropDepositsAndPositionsTo(List.of());
+
+        for (int index = 0; index < 100; index++) {
+            ClientCall<Reservation> call = hub.startRequest("local" + index, HUB);
+            hub.base.runForMs(50);
+            assertThat(call.isAnswered()).as("index=%d", index).isTrue();
+        }
+        assertThat(hub.base.getWitnesses(HUB).hasQuorum()).isTrue();
+    }
+
     @Test
     void nobodyWaitsForAWitnessThatIsCatchingUp() {
         WitnessScenario hub = new WitnessScenario(1);
