@@ -67,6 +67,7 @@ The plain path is unchanged. In three alternating runs of `SignalPathBenchmark 1
 ## Wrong guesses
 
 - The first tests of conflicts repeated a revision, or terminated one of its parts, between two pages. They also passed without the detection of conflicts. The release of an extension and the reuse of a request ID fail without it.
+- Admission at first followed the paged plan, so a flood of large groups was planned before it was shed, and an admitted one was planned twice. `FlowControlTest` showed it. A large group that changes no feed is now admitted first.
 - The script that counted elections passed in all runs, also before this change, so it was deleted.
 
 ## What is left

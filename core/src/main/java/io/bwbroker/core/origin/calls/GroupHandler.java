@@ -28,6 +28,7 @@ import io.bwbroker.core.origin.transactions.OpenOperations;
 import io.bwbroker.core.origin.transactions.Transactions;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.Draft;
+import io.bwbroker.core.state.Job;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.PendingBorders;
 import io.bwbroker.core.state.Scheduler;
@@ -68,6 +69,16 @@ public record GroupHandler(
             Map<String, ReservationRequest> requests,
             Map<String, FeedRevision> revisions,
             PlanSelector plans) {
+        /** Returns a reservation for each request, with only its customer and destination. */
+        List<Reservation> listDestinations() {
+            return requests.values().stream()
+                    .map(request -> Reservation.newBuilder()
+                            .setCustomer(group.getCustomer())
+                            .setDestination(request.getDestination())
+                            .build())
+                    .toList();
+        }
+
         /** Returns the request IDs by which the call names the feeds that it changes. */
         List<String> listReferencedIds() {
             return Stream.concat(
@@ -174,7 +185,8 @@ public record GroupHandler(
         Runnable retry = () -> loadAndStart(submission, call);
         Draft draft =
                 new Draft(log, scheduler, call::isOpen, conflictCount, count -> startOrJoin(submission, call, count));
-        draft.setOwner(customer);
+        // A call that occupies the window must not wait behind the plans of those that have yet to queue.
+        draft.setOwner(call.hasPermit() ? call : customer);
         draft.setErrorHandler(call::runHandler);
         draft.addStep(() -> {
             Group stored = findRepeated(submission);
@@ -186,6 +198,14 @@ public record GroupHandler(
             }
         });
         List<String> referencedIds = submission.listReferencedIds();
+        // Otherwise only the plan shows the members, and the call may have to wait for another change.
+        if (referencedIds.isEmpty() && submission.requests.size() > Job.PAGE_SIZE) {
+            draft.addStep(() -> {
+                if (!flowControl.admitUnplannedGroup(call, submission.listDestinations(), retry)) {
+                    draft.cancel();
+                }
+            });
+        }
         GroupSize.addFeedChecks(draft, feeds, customer, referencedIds);
         draft.addSteps(referencedIds, (String id) -> {
             if (customers.awaitRecoveredMembers(customer, id, call, retry)) {

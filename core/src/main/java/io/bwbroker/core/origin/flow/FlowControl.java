@@ -58,15 +58,8 @@ public final class FlowControl {
     /** As {@link #admitSetups}, for a group. It waits for the first of its destinations that is full, and counts toward each by its members. */
     public RequestQueue.@Nullable Permit admitGroup(PendingCall<?> call, List<Reservation> members, Runnable retry) {
         String customer = members.getFirst().getCustomer();
-        SequencedMap<RequestQueue, List<Reservation>> membersByQueue = members.stream()
-                .collect(Collectors.groupingBy(
-                        member -> getSetupQueue(findDestination(member)), LinkedHashMap::new, Collectors.toList()));
-        List<Reservation> awaited = membersByQueue.entrySet().stream()
-                .filter(entry -> !entry.getKey().isOpen(customer))
-                .findFirst()
-                .orElse(membersByQueue.firstEntry())
-                .getValue();
-        RequestQueue.Permit permit = admitSetups(call, awaited.getFirst(), awaited.size(), retry);
+        SequencedMap<RequestQueue, List<Reservation>> membersByQueue = groupByQueue(members);
+        RequestQueue.Permit permit = admitToOneQueue(call, customer, membersByQueue, retry);
         if (permit != null) {
             membersByQueue.remove(permit.getQueue());
             Map<String, RequestQueue.Permit> partsBySite = new LinkedHashMap<>();
@@ -77,6 +70,35 @@ public final class FlowControl {
             permit.setParts(partsBySite);
         }
         return permit;
+    }
+
+    /** As {@link #admitGroup}, before the group is planned. If it returns true, {@code call} keeps the permit for that method. */
+    public boolean admitUnplannedGroup(PendingCall<?> call, List<Reservation> members, Runnable retry) {
+        RequestQueue.Permit permit =
+                admitToOneQueue(call, members.getFirst().getCustomer(), groupByQueue(members), retry);
+        if (permit != null) {
+            call.attachPermit(permit);
+        }
+        return permit != null;
+    }
+
+    private SequencedMap<RequestQueue, List<Reservation>> groupByQueue(List<Reservation> members) {
+        return members.stream()
+                .collect(Collectors.groupingBy(
+                        member -> getSetupQueue(findDestination(member)), LinkedHashMap::new, Collectors.toList()));
+    }
+
+    private RequestQueue.@Nullable Permit admitToOneQueue(
+            PendingCall<?> call,
+            String customer,
+            SequencedMap<RequestQueue, List<Reservation>> membersByQueue,
+            Runnable retry) {
+        List<Reservation> awaited = membersByQueue.entrySet().stream()
+                .filter(entry -> !entry.getKey().isOpen(customer))
+                .findFirst()
+                .orElse(membersByQueue.firstEntry())
+                .getValue();
+        return admitSetups(call, awaited.getFirst(), awaited.size(), retry);
     }
 
     /** Returns a permit that may have to wait for its turn, for the release of {@code reservation}. Such work is never shed. */

@@ -122,6 +122,10 @@ public final class PendingCalls {
             return taken == null || taken.isReleased() ? null : taken;
         }
 
+        public boolean hasPermit() {
+            return permit != null && !permit.isReleased();
+        }
+
         public void releasePermit() {
             if (permit != null) {
                 permit.release();

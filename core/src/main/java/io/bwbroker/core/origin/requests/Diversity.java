@@ -53,9 +53,13 @@ public final class Diversity {
         return members;
     }
 
+    public static boolean mayHavePrimaries(Reservation member) {
+        return !Reservations.isPrimary(member) || member.getRequest().hasDiverseFrom();
+    }
+
     /** Returns the members whose routes must be known before {@code member} is routed. */
     public List<Reservation> listPrimaries(Reservation member) {
-        if (Reservations.isPrimary(member) && !member.getRequest().hasDiverseFrom()) {
+        if (!mayHavePrimaries(member)) {
             return List.of();
         }
         Reservation named = findNamed(member);

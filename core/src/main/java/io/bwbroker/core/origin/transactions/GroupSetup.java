@@ -302,7 +302,11 @@ final class GroupSetup {
     void start() {
         int round = roundCount;
         Job job = new Job(transactions.scheduler, () -> round == roundCount);
-        job.addSteps(slots, this::linkPrimaries);
+        job.addSteps(
+                slots.stream()
+                        .filter(slot -> Diversity.mayHavePrimaries(slot.member.reservation))
+                        .toList(),
+                this::linkPrimaries);
         job.start(this::advance);
     }
 
