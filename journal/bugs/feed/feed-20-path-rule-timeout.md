@@ -13,10 +13,16 @@ results are interchangeable (`LinkTests`). The refusal lists the parallel links 
 `other_full_links`, which earlier releases already bound, relay, and ignore in such a refusal. Sending the literals instead would reveal the rule, and
 excluding the whole sequence of domains would be wrong if the origin's directory has a link that the refusing domain's lacks.
 
-**Still open.** A rule that combines link IDs, such as `links[0] + links[1] == 'x'`, and a rule on `domains`, still exclude one route or sequence with each refusal. Among
-thousands, the search ends with `timeout`. To answer `policy`, somebody must show that no route meets the rule. The literal `'x' in links` is true exactly if the route takes that link, so
-with two parallel links on each border a rule is a Boolean formula over the borders, and the question is its satisfiability. An arbitrary rule on IDs thus needs an evaluation
-for each route, 2^63 on the longest path, and no work limit allows that. This covers the general case only: further kinds of rules could be analysed one by one.
+**Limits on the length.** `size(domains) <= 3` still excluded one sequence with each refusal. If a rule reads nothing else of the route, the domain now evaluates it for every greater length, within the budget of one request.
+If it refuses them all, the refusal has `refuses_longer_paths`, and the search carries the lowest such limit along each walk. Earlier releases ignore or drop the field.
 
-**Test.** `FeedRoutingTest.ruleOnTheNumberOfLinksRefusesAllParallelLinksAtOnce` and `LinkRuleTest`.
-`known-bugs/core/path_rule_is_reported_as_timeout.py` shows the open case, and is expected to fail.
+**The rest is a limit.** Any other rule on `domains`, and one that combines link IDs, excludes one route or sequence with each refusal. Among thousands, the search ends with `timeout`, and `earlier_refusals` names the rule.
+To answer `policy`, somebody must show that no route meets the rule, and that is as hard as unsatisfiability:
+
+1. Take a Boolean formula with n variables, and a chain of n borders with two parallel links each. Write `'x' in links` for the variable x, where x is one link of its border.
+2. Each route is then one assignment, and the rule admits it exactly if it satisfies the formula. Two transit domains side by side, and `'x' in domains`, give the same.
+3. So `policy` is right exactly if the formula is unsatisfiable. No known method decides that in polynomial time, even for the domain that knows the rule. The origin does not know it, and learns of one route with each answer, out of 2^n.
+
+A request has a deadline, so some rule needs a third answer beside a route and `policy`. `timeout` is that answer, and it is true: a route may remain. The proof covers rules in general. A further special form could still be analysed, as the two above were.
+
+**Test.** `FeedRoutingTest.ruleOnTheNumberOfLinksRefusesAllParallelLinksAtOnce` and `LinkRuleTest`, which also has the limit.

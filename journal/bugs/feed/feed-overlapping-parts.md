@@ -1,6 +1,6 @@
 # Reservations decided what overlapping and moved extra time meant
 
-**Found by** `FeedIntentModelTest`, once it had a backup's segments and replacements with other times: 8 of the first 100 seeds failed. The last row came from a comparison with `4c695a28`.
+**Found by** `FeedIntentModelTest`, once it had a backup's segments and replacements with other times: 8 of the first 100 seeds failed. The last row came from a test of the old feeds below.
 Take a match from 19:00 to 20:00 with the extra time X until 20:30.
 
 | Calls | Wrong result | Cause and fix |
@@ -18,6 +18,7 @@ Take a match from 19:00 to 20:00 with the extra time X until 20:30.
 **Feeds of `4c695a28`.** Of 300 that it had stored, all read the same after the upgrade, and 3 differed after a later `DELETE` of moved extra time. The present result is right in each.
 In two, the last primary was released beside a backup. The old release started the feed at the border between two reservations, a time that no call had named; the interval now stays.
 In the third, the feed began with the released time. The old release kept that start and reported `unprotected`, although its own guide says that the release of the first part shortens the feed.
+Since the last fix of the table a fourth differs, in which the old release drops 20 minutes of extra time that no call has named.
 
 **Not modelled.** A `replaces` that covers moved extra time, which cuts it for good; further calls between the termination of an overlapping part and the next revision; a second backup; other sites.
 

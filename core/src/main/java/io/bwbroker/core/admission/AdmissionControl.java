@@ -175,7 +175,8 @@ public final class AdmissionControl {
         return refusal.getScope() == Refusal.Scope.ALL_LINKS
                 ? refusal.addAllOtherFullLinks(
                         listEquivalentLinks(local.attempt(), rules.getLinkEquivalence(violation)))
-                : refusal;
+                : refusal.setRefusesLongerPaths(
+                        refusal.getScope() == Refusal.Scope.ALL_DOMAINS && rules.refusesLongerPaths(violation, local));
     }
 
     /** Saves the origin a round for each combination of them. */

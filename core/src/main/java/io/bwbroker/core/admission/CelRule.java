@@ -15,13 +15,16 @@ import dev.cel.common.types.SimpleType;
 import dev.cel.parser.CelStandardMacro;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.proto.AdmissionRule;
 import io.bwbroker.proto.Attempt;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled admission rule. A domain without rules never loads this class, or CEL. */
@@ -73,6 +76,8 @@ final class CelRule {
     private final CelRuntime.Program program;
     private final Set<String> variables;
     private final @Nullable LinkTests linkTests;
+    /** Of the route, the rule reads at most the number of domains or links. */
+    private final boolean readsOnlyPathLength;
 
     private CelRule(Parsed source, CelAbstractSyntaxTree ast) throws CelException {
         this.source = source;
@@ -86,6 +91,15 @@ final class CelRule {
                 .filter(VARIABLE_TYPES::containsKey)
                 .collect(Collectors.toUnmodifiableSet());
         this.linkTests = variables.contains("links") ? LinkTests.extractTests(CEL, ast) : null;
+        this.readsOnlyPathLength = CelNavigableAst.fromAst(ast)
+                .getRoot()
+                .allNodes()
+                .filter(node -> node.getKind() == CelExpr.ExprKind.Kind.IDENT)
+                .allMatch(node -> switch (getDeterminingVariable(node)) {
+                    case "domains" -> isCounted(node);
+                    case "links", "upstream", "downstream" -> false;
+                    default -> true;
+                });
     }
 
     /** Throws {@link IllegalArgumentException} for a syntax error. */
@@ -132,6 +146,21 @@ final class CelRule {
     /** Returns why the rule refuses, or null if it admits. A rule that cannot be evaluated refuses. */
     @Nullable
     String findViolation(LocalAttempt local) {
+        return findViolation(
+                local, local.attempt().getDomainsList(), local.attempt().getLinksList());
+    }
+
+    /** Returns true only if the rule refuses {@code local} on every path with at least as many domains. It spends at most {@code maxCost}. */
+    boolean refusesLongerPaths(LocalAttempt local, double maxCost) {
+        return readsOnlyPathLength
+                && estimateCost(Limits.MAX_PATH_DOMAINS, maxCost) * Limits.MAX_PATH_DOMAINS <= maxCost
+                && IntStream.rangeClosed(local.getDomainCount(), Limits.MAX_PATH_DOMAINS)
+                        .allMatch(count ->
+                                findViolation(local, Collections.nCopies(count, ""), Collections.nCopies(count - 1, ""))
+                                        != null);
+    }
+
+    private @Nullable String findViolation(LocalAttempt local, List<String> domains, List<String> links) {
         Attempt attempt = local.attempt();
         try {
             Object result = program.eval(Map.ofEntries(
@@ -145,8 +174,8 @@ final class CelRule {
                     Map.entry("downstream", local.getDownstreamDomain()),
                     Map.entry("source", attempt.getSource()),
                     Map.entry("destination", attempt.getDestination()),
-                    Map.entry("domains", List.copyOf(attempt.getDomainsList())),
-                    Map.entry("links", List.copyOf(attempt.getLinksList()))));
+                    Map.entry("domains", List.copyOf(domains)),
+                    Map.entry("links", List.copyOf(links))));
             return result instanceof Boolean admitted && admitted ? null : "does not admit the request";
         } catch (CelEvaluationException e) {
             return "could not be evaluated: " + e.getErrorCode();
@@ -156,10 +185,13 @@ final class CelRule {
     /** The number of links follows from the domains, so {@code size(links)} is the same on all parallel links. */
     private static String getDeterminingVariable(CelNavigableExpr identifier) {
         String name = identifier.expr().ident().name().replaceFirst("^\\.", "");
-        boolean counted = identifier
+        return isCounted(identifier) && name.equals("links") ? "domains" : name;
+    }
+
+    private static boolean isCounted(CelNavigableExpr identifier) {
+        return identifier
                 .parent()
                 .filter(parent -> parent.expr().callOrDefault().function().equals("size"))
                 .isPresent();
-        return counted && name.equals("links") ? "domains" : name;
     }
 }

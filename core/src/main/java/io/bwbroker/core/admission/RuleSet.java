@@ -105,6 +105,14 @@ public final class RuleSet {
         return (firstId, secondId) -> named.stream().allMatch(rule -> rule.areEquivalentLinks(firstId, secondId));
     }
 
+    /** As {@link CelRule#refusesLongerPaths}, for the rule of {@code violation}. */
+    public boolean refusesLongerPaths(Violation violation, LocalAttempt local) {
+        return rules.stream()
+                .filter(rule -> rule.getName().equals(violation.rule))
+                .limit(1)
+                .anyMatch(rule -> rule.refusesLongerPaths(local, MAX_COST));
+    }
+
     private @Nullable Violation addRules(List<AdmissionRule> sources) {
         double remainingCost = MAX_COST;
         for (AdmissionRule source : sources) {

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
+import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Admission rules on the IDs of links, among many parallel ones. */
+/** Admission rules on the path, among thousands of routes. */
 class LinkRuleTest {
     @ParameterizedTest
     @ValueSource(
@@ -48,19 +51,73 @@ class LinkRuleTest {
         assertThat(reserveWithRule(expression, 7).getPathList()).containsExactly("in3", "out5");
     }
 
+    /** Only a search of all 4,900 routes could show that none meets this rule. */
+    @Test
+    void ruleThatCannotBeAnalysedEndsInATimeoutThatNamesIt() {
+        Reservation refused = reserveWithRule("links[0] + links[1] == 'direct'", 70);
+
+        assertThat(refused.getRefusal().getReason()).isEqualTo(Refusal.Reason.TIMEOUT);
+        assertThat(refused.getEarlierRefusalsList())
+                .extracting(Refusal::getRule)
+                .containsOnly("path-rule");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"d0, size(domains) <= 3", "m, links.size() < 3 || mbps < 10", "z, size(links) == 1"})
+    void limitOnTheLengthIsReported(String domainId, String expression) {
+        assertThat(reserveInMesh(domainId, expression).getRefusal())
+                .returns(Refusal.Reason.POLICY, Refusal::getReason)
+                .returns("path-rule", Refusal::getRule);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "z, size(domains) == 5, 5",
+        "t0, size(domains) < 4, 4",
+        "m, size(domains) < 4 || 't3' in domains, 4",
+        "m, size(domains) < 4 || upstream == 't3', 4"
+    })
+    void routeThatMeetsARuleOnTheLengthIsFound(String domainId, String expression, int expectedDomainCount) {
+        assertThat(reserveInMesh(domainId, expression))
+                .returns(Reservation.Phase.CONFIRMED, Reservation::getPhase)
+                .returns(expectedDomainCount, Reservation::getHopsCount);
+    }
+
+    /** Each of 13,699 routes leads from d0 through some of seven meshed domains, and then through m to z. */
+    private static Reservation reserveInMesh(String domainId, String expression) {
+        FederationSpec spec =
+                new FederationSpec().addDomain("d0", 1).addDomain("m", 1).addDomain("z", 1);
+        for (int index = 0; index < 7; index++) {
+            String id = "t" + index;
+            spec.addDomain(id, 1).addLink("in" + index, id, "d0", 10_000).addLink("out" + index, id, "m", 10_000);
+            for (int other = 0; other < index; other++) {
+                spec.addLink(id + "t" + other, id, "t" + other, 10_000);
+            }
+        }
+        return reserveFeed(spec.addLink("mz", "m", "z", 10_000), domainId, expression);
+    }
+
     private static Reservation reserveWithRule(String expression, int linkCount) {
         FederationSpec spec =
                 new FederationSpec().addDomain("d0", 1).addDomain("m", 1).addDomain("z", 1);
         for (int index = 0; index < linkCount; index++) {
             spec.addLink("in" + index, "m", "d0", 10_000).addLink("out" + index, "m", "z", 10_000);
         }
-        spec.editTerms("z")
+        return reserveFeed(spec, "z", expression);
+    }
+
+    private static Reservation reserveFeed(FederationSpec spec, String domainId, String expression) {
+        spec.editTerms(domainId)
                 .getAdmissionBuilder()
                 .addRulesBuilder()
                 .setName("path-rule")
                 .setExpression(expression);
-        return new Scenario(spec, BrokerOptions.DEFAULT, Set.of())
-                .reserve("feed", createRequest())
-                .getValue();
+        Scenario scenario = new Scenario(spec, BrokerOptions.DEFAULT, Set.of());
+        ClientCall<Reservation> call;
+        do {
+            call = scenario.reserve("feed", createRequest());
+            scenario.federation.getScheduler().runUntil(call::isAnswered, 7_000);
+        } while (call.getValue().getPhase() == Reservation.Phase.UNDECIDED);
+        return call.getValue();
     }
 }

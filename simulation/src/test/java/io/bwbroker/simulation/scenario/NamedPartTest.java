@@ -258,11 +258,14 @@ class NamedPartTest {
         feeds.assertWhole();
     }
 
-    /** The earlier move leaves the last 15 minutes of the first extension in the reservation of the second. */
+    /** The delay moves the first extension into the reservation of the second. */
     @Test
     void replacementOfMovedExtraTimeKeepsThatOfItsCarrier() {
         feeds.reserve("feed", createRequest());
-        List.of("first", "second", "third").forEach(requestId -> feeds.extend(requestId, "feed"));
+        feeds.reserve(
+                "first",
+                ReservationRequest.newBuilder().setExtendedRequestId("feed").setDurationS(600));
+        List.of("second", "third").forEach(requestId -> feeds.extend(requestId, "feed"));
         feeds.revise(FeedRevision.newBuilder().setStartS(START_S + 900));
 
         feeds.reserve("same", createReplacement("first"));

@@ -1,6 +1,5 @@
 package io.bwbroker.core.model.routing;
 
-import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.routing.Topology.Arc;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,12 +22,14 @@ final class ConstrainedSearch {
     /**
      * Everything but the price and the length that decides how a walk may continue.
      *
+     * @param maxDomainCount the most that all domains on the walk, and the destination, admit
      * @param domainPrefix non-null while the walk is a prefix of a refused sequence; {@code linkPrefix} likewise
      * @param refusedSets the refused sets that contain every link of the walk; never modified
      * @param visitedIndexes the tracked domains on the walk; never modified
      */
     private record State(
             int domainIndex,
+            int maxDomainCount,
             Set<String> refusedDownstreams,
             @Nullable PrefixTree domainPrefix,
             @Nullable PrefixTree linkPrefix,
@@ -85,6 +86,9 @@ final class ConstrainedSearch {
         String origin = topology.getDomainId(originIndex);
         State start = new State(
                 originIndex,
+                Math.min(
+                        constraints.getMaxDomainCount(origin),
+                        constraints.getMaxDomainCount(topology.getDomainId(destinationIndex))),
                 Set.of(),
                 PrefixTree.findChild(constraints.getRefusedDomainSequences(), origin),
                 constraints.getRefusedLinkSequences(),
@@ -93,9 +97,7 @@ final class ConstrainedSearch {
         Deque<Walk> queue = new ArrayDeque<>();
         queue.add(new Walk(start, constraints.getMinPriceMicros("", origin), 0, null, null));
         Map<State, Long> minPricesMicros = new HashMap<>();
-        for (Walk walk = queue.poll();
-                walk != null && walk.linkCount + 1 < Limits.MAX_PATH_DOMAINS;
-                walk = queue.poll()) {
+        for (Walk walk = queue.poll(); walk != null; walk = queue.poll()) {
             List<Step> steps = stepsByDomainIndex.computeIfAbsent(walk.state.domainIndex, this::listSteps);
             budget.addSteps(steps.size());
             for (Step step : steps) {
@@ -123,7 +125,9 @@ final class ConstrainedSearch {
         State state = walk.state;
         int index = step.arc.to();
         long priceMicros = walk.priceMicros + step.priceMicros;
+        int maxDomainCount = Math.min(state.maxDomainCount, constraints.getMaxDomainCount(step.domainId));
         if (priceMicros > constraints.getMaxPriceMicros()
+                || walk.linkCount + 2 > maxDomainCount
                 || state.visitedIndexes.get(index)
                 || state.refusedDownstreams.contains(step.domainId)) {
             return null;
@@ -135,6 +139,7 @@ final class ConstrainedSearch {
         }
         State next = new State(
                 index,
+                maxDomainCount,
                 step.refusedDownstreams,
                 PrefixTree.findChild(state.domainPrefix, step.domainId),
                 PrefixTree.findChild(state.linkPrefix, step.arc.linkId()),

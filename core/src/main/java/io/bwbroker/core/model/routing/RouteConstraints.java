@@ -10,7 +10,7 @@ import java.util.Set;
 
 /**
  * The constraints on one request's routes that, unlike {@link Exclusions}, depend on more than one link: refused transits,
- * refused routes, and the price limit with the prices that are known. An unknown price counts as 0.
+ * refused routes and lengths, and the price limit with the prices that are known. An unknown price counts as 0.
  */
 public final class RouteConstraints {
     private record DefaultPrice(long priceMicros, Set<String> exceptedNeighbours) {}
@@ -24,6 +24,7 @@ public final class RouteConstraints {
     private final Map<String, BitSet> refusedSetsByLinkId = new HashMap<>();
 
     private int refusedSetCount;
+    private final Map<String, Integer> maxDomainCountsByDomain = new HashMap<>();
 
     /** By domain and upstream neighbour. */
     private final Map<String, Map<String, Long>> pricesMicros = new HashMap<>();
@@ -50,6 +51,11 @@ public final class RouteConstraints {
 
     public void excludeRoute(Route route) {
         refusedLinkSequences.addSequence(route.links());
+    }
+
+    /** Excludes every route through {@code domain} that has more than {@code maxDomainCount} domains. */
+    public void limitDomainCount(String domain, int maxDomainCount) {
+        maxDomainCountsByDomain.merge(domain, maxDomainCount, Math::min);
     }
 
     /** Excludes every route that uses only {@code linkIds}. */
@@ -83,13 +89,19 @@ public final class RouteConstraints {
                             .contains(route.domains().get(i + 1))) {
                 return false;
             }
+            if (route.domains().size() > getMaxDomainCount(domain)) {
+                return false;
+            }
             totalMicros += getMinPriceMicros(upstream, domain);
         }
         return totalMicros <= maxPriceMicros
                 && refusedSets.isEmpty()
-                && route.domains().size() <= Limits.MAX_PATH_DOMAINS
                 && !refusedDomainSequences.containsSequence(route.domains())
                 && !refusedLinkSequences.containsSequence(route.links());
+    }
+
+    int getMaxDomainCount(String domain) {
+        return maxDomainCountsByDomain.getOrDefault(domain, Limits.MAX_PATH_DOMAINS);
     }
 
     long getMaxPriceMicros() {

@@ -67,6 +67,10 @@ final class RouteKnowledge {
             everyRouteExcluded = true;
         } else {
             excludeScope(route, route.domains().indexOf(refusal.getDomain()), RefusalScopes.getScope(refusal));
+            if (refusal.getRefusesLongerPaths()) {
+                constraints.limitDomainCount(
+                        refusal.getDomain(), route.domains().size() - 1);
+            }
             if (refusal.getScope() == Refusal.Scope.ALL_LINKS && refusal.getOtherFullLinksCount() > 0) {
                 excludeParallelLinks(route, Set.copyOf(refusal.getOtherFullLinksList()), topology);
             }
