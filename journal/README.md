@@ -122,3 +122,4 @@
 - [Running the checks concurrently](decisions/concurrent-ci.md)
 - [Packages of the origin](decisions/origin-packages.md)
 - [CI as one queue of jobs on pinned cores](decisions/ci.md)
+- [The processor time and the reserved cores of CI](decisions/ci-processor-time.md)

@@ -1,6 +1,6 @@
 # CI as one queue of jobs on pinned cores
 
-It replaces the phases of [concurrent-ci.md](concurrent-ci.md).
+It replaces the phases of [concurrent-ci.md](concurrent-ci.md). [ci-processor-time.md](ci-processor-time.md) has the later changes.
 
 ## Problem
 

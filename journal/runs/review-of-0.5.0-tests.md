@@ -8,6 +8,7 @@ It ran only the tests that this page says it ran. Of the new console tests it re
 | Check | It had lost | Now |
 | --- | --- | --- |
 | The stage `full-scale` | On fewer than 32 cores it was skipped, and `.ci/run` passed. | It fails there again. |
+| The stage `chaos` | It ran only on the image. JVM nodes, which `bwbroker node` starts, got only the scenarios that need JVM flags. | Every scenario runs on JVMs again, with the same preset and rate, and `image-chaos` repeats them on the image. All 31 jobs on JVMs pass. This row was added after the review ([CI](../decisions/ci-processor-time.md)). |
 | `DepositTest.laggingNeighbourGetsTheRecoveredDeposits` | Its successor had no further restore before the late deposit returns. | `WitnessTest.witnessesGetTheDepositsThatReturnLate` has both cases, and passes. |
 | `DepositTest.neighbourStoresDepositsUpToItsQuota` | No successor restarted the witness. | `WitnessWindowTest.windowStaysBoundedAcrossARestartOfTheWitness` passes. |
 
@@ -18,7 +19,6 @@ and one displaced a reservation that had been confirmed since. `WitnessTest.aban
 
 | Check | What it accepts or omits now | Why it stays |
 | --- | --- | --- |
-| The stage `chaos` | It runs on the image. JVM nodes, which `bwbroker node` starts, get only the scenarios that need JVM flags, and the faults of `acceptance/`. | The time limit of CI. The preset and the rate are unchanged. |
 | `DeadCarrierChecker` | A restarted origin keeps an undecided attempt while a dead neighbour is one of fewer than three witnesses. Two cases of `RestartEvidenceTest` pin a live witness to avoid that. | It narrows promise 3, as the guarantees say. [recovery-26](../bugs/recovery/recovery-26-waiting-origin-commits.md) proves that the hold must wait. |
 | `RecoveryChecker` | An answer may be lost if the origin had no session with a witness. Before, any neighbour counted. | Only witnesses get deposits. |
 | `WitnessTest.answerWaitsForAWriteQuorumUntilItsTimeout` | A call is answered without its deposit after 2 s beside silent witnesses. `answerWaitsForOneConnectedNeighbour` required 503. | A stated limit of the guarantees. |
