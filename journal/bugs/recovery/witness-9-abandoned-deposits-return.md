@@ -17,7 +17,8 @@ Three wrong answers had this cause. Each test failed before the fix.
 | Store the chunks, and import them once every neighbour has answered or the operator resumes | Chosen (`StagedDeposits`). The scans, the report and the detection of a gap work as before. It costs a second write of each chunk that arrives early. |
 
 Staging made an existing test fail, which revealed the second row. To find the rest of that kind, a temporary switch imported all deposits after all records. Of 637 tests of restores, five then failed, all in the order of events.
-So replacements, and releases at the origin, are now deferred until a read quorum has returned its deposits and none is staged. A released replacement then overtook the release of its predecessor, and now waits for it.
+So replacements, and the origin's releases of impaired reservations, are now deferred until a read quorum has returned its deposits and none is staged.
+Deferring all its releases made a load on nodes report old allocations after the later ones that had taken their capacity. A released replacement then overtook the release of its predecessor, and now waits for it.
 The first version deferred a group's member before it had recorded the group's decision, so a held sibling was aborted. No existing test showed that; `GroupRestoreTest.completesGroupBeforeTheDepositsReturn` does.
 
 ## An abandoned gap

@@ -488,14 +488,14 @@ final class DomainRecovery {
     }
 
     /**
-     * A deposit can show that a write-off has ended a replacement, and has the events that precede a release at the origin. The deferred
+     * A deposit can show that a write-off has ended a replacement, and has the events that precede the release of an impaired reservation. The deferred
      * row of a replaced reservation that the origin has is its release, whose event precedes those of the replacement.
      */
     private boolean mustFollowOtherImports(VerifiedRecord record) {
         ByteString replacedAttempt = record.getAttemptContext().getReplacedAttempt();
         boolean isOrigin = record.local().isOrigin();
         if (replacedAttempt.isEmpty()) {
-            return isOrigin && record.isReleased() && awaitsDeposits();
+            return isOrigin && record.ownRelease().getDisruptionsCount() > 0 && awaitsDeposits();
         }
         return awaitsDeposits()
                 || (isOrigin && deferred.containsPredecessor(record) && log.findAttemptRecord(replacedAttempt) != null);

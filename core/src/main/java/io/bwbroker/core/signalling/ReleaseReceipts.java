@@ -56,6 +56,7 @@ record ReleaseReceipts(LeaderLog log, ReceiptSealer sealer) {
     /** Returns the receipt of a credit that follows the freeing of the allocation. */
     ByteString sealCredit(LocalAttempt local, AttemptRecord credited) {
         ReleaseReceipt.Builder receipt = local.isLast() ? describeCause(local, credited) : ReleaseReceipt.newBuilder();
+        receipt.setReplaced(local.isLast() && credited.getReplacementVerified());
         if (credited.hasPresumerIndex()) {
             receipt.setPresumerIndex(credited.getPresumerIndex());
         }

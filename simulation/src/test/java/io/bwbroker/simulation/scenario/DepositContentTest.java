@@ -1,5 +1,6 @@
 package io.bwbroker.simulation.scenario;
 
+import static io.bwbroker.simulation.scenario.DepositScenario.createPath;
 import static io.bwbroker.simulation.scenario.DepositScenario.createRequest;
 import static io.bwbroker.simulation.scenario.FeedScenario.START_S;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -230,10 +231,6 @@ class DepositContentTest {
                         decision -> decision.getReservationId().endsWith("/fills")
                                 || decisions.add(decision.toBuilder().clearSeq().build()));
         return decisions;
-    }
-
-    private static Path createPath(String carrierId) {
-        return Path.newBuilder().addLinks(carrierId).addLinks(carrierId + "z").build();
     }
 
     private void restoreOrigin(Snapshot backup, String lateNeighbourId) {

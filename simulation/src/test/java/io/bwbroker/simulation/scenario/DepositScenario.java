@@ -11,6 +11,7 @@ import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.FeedStatus;
 import io.bwbroker.proto.GroupStatus;
+import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.simulation.check.ClientCall;
@@ -46,6 +47,10 @@ final class DepositScenario {
 
     static ReservationRequest.Builder createRequest(String lastId, long mbps) {
         return Scenario.createRequest("d0", lastId, mbps).toBuilder().setStartS(FeedScenario.START_S);
+    }
+
+    static Path createPath(String transitId) {
+        return Path.newBuilder().addLinks(transitId).addLinks(transitId + "z").build();
     }
 
     static FeedRevision.Builder createLabelRevision(String value) {

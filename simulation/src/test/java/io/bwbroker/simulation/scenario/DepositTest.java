@@ -3,6 +3,7 @@ package io.bwbroker.simulation.scenario;
 import static io.bwbroker.simulation.check.CheckedClient.CUSTOMER;
 import static io.bwbroker.simulation.scenario.DepositScenario.LOCAL_SITE;
 import static io.bwbroker.simulation.scenario.DepositScenario.createLabelRevision;
+import static io.bwbroker.simulation.scenario.DepositScenario.createPath;
 import static io.bwbroker.simulation.scenario.DepositScenario.createRequest;
 import static io.bwbroker.simulation.scenario.FeedScenario.START_S;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -1235,10 +1236,6 @@ class DepositTest {
 
     private static void assertUnavailable(ClientCall<?> call) {
         assertThat(RestoreTest.getFailureKind(call)).isEqualTo(Reply.Kind.UNAVAILABLE);
-    }
-
-    private static Path createPath(String transitId) {
-        return Path.newBuilder().addLinks(transitId).addLinks(transitId + "z").build();
     }
 
     private static ConfigChange.Builder createSourceCapacity(long capacityMbps) {

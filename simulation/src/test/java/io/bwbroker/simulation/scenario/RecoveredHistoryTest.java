@@ -11,6 +11,7 @@ import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.ArrayList;
@@ -46,6 +47,34 @@ class RecoveredHistoryTest {
         scenario.startAndResume(domainId);
 
         assertThat(describeEvents(domainId)).isEqualTo(expected);
+    }
+
+    /** The release of the replacement frees the old allocation before its own {@code RELEASE}, so its receipt is sealed only with the credit. */
+    @Test
+    void replacementIsAllocatedFirstAfterALateRelease() {
+        DepositScenario diamond = new DepositScenario();
+        diamond.reserve("old", DepositScenario.createRequest("z", 1_000).setPath(DepositScenario.createPath("a")))
+                .getValue();
+        Snapshot backup = diamond.scenario.createSnapshot("z");
+        diamond.scenario.dropSignals("a", "z", Signal.Type.RELEASE);
+        diamond.reserve(
+                        "new",
+                        ReservationRequest.newBuilder().setReplaces("old").setPath(DepositScenario.createPath("b")))
+                .getValue();
+        diamond.scenario.await(diamond.scenario.checker.release("d0", "new"));
+        diamond.scenario.deliverAllSignals();
+        diamond.scenario.runForMs(5_000);
+
+        diamond.restoreDomain("z", backup);
+
+        assertThat(diamond.getHistory("z").listEvents("", 0, 100))
+                .extracting(
+                        event -> event.getType() + " " + event.getAllocation().getReservationId())
+                .containsExactly(
+                        "ALLOCATED d0/jelvane/old",
+                        "ALLOCATED d0/jelvane/new",
+                        "FREED d0/jelvane/old",
+                        "FREED d0/jelvane/new");
     }
 
     @ParameterizedTest
