@@ -14,9 +14,11 @@ import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.Envelope;
+import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +57,40 @@ class GroupRestoreTest {
                 .containsExactly("west", "east");
         assertThat(group.getReservations(1).getRequest()).isEqualTo(requests.get("east"));
         assertThat(reserveGroup().getValue()).isEqualTo(group);
+    }
+
+    /** Most of the shortest routes to d3 cross d2, whose links are too small. So "far" takes the one through t after "near" has been held. */
+    @Test
+    void keepsHoldWhileTheFirstHopOfAnyShortestRouteIsDown() {
+        FederationSpec spec = FederationSpec.createChain(3, 3, RollbackScenario.CAPACITY_MBPS)
+                .addDomain("d3", 3)
+                .addDomain("t", 3)
+                .addLink("in", "t", "d1", RollbackScenario.CAPACITY_MBPS)
+                .addLink("out", "d3", "t", RollbackScenario.CAPACITY_MBPS);
+        IntStream.range(0, 32).forEach(index -> spec.addLink("small" + index, "d2", "d3", 1));
+        RollbackScenario diamond = new RollbackScenario(spec);
+        requests.put("near", createRequest("d0", 8_000));
+        requests.put("far", createRequest("d3", 8_000));
+        Snapshot snapshot = diamond.createSnapshot("d1");
+        diamond.dropSignals("d1", "d0", Signal.Type.COMMIT);
+        diamond.federation
+                .getNetwork()
+                .setBorderInterceptor(envelope -> envelope.parseBorderMessage().hasDepositBatch());
+        diamond.checker.reserveGroup("d1", "group", requests);
+        diamond.runForMs(200);
+        assertThat(diamond.getCounts("t").getChargeCount()).isOne();
+        diamond.restore("d1", snapshot);
+        diamond.stop("t");
+        diamond.deliverAllSignals();
+        diamond.federation.getNetwork().setBorderInterceptor(_ -> false);
+        diamond.start("d1");
+        diamond.runForMs(8_000);
+
+        diamond.start("t");
+        diamond.startAndResume("d1");
+
+        assertThat(diamond.getCounts("d0").getChargeCount()).isOne();
+        diamond.finish();
     }
 
     /** If {@code commitsWest}, d0 has committed its member. */

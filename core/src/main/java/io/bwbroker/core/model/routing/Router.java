@@ -4,6 +4,7 @@ import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.routing.Topology.Arc;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -53,6 +54,29 @@ public final class Router {
             route = drawRoute(routes, destinationIndex, random);
         }
         return route;
+    }
+
+    /** Returns the neighbours through which any shortest route leads to {@code destination}. */
+    public List<String> listFirstHops(String destination) {
+        int destinationIndex = topology.findIndex(destination);
+        int[] lengths = unrestricted.lengths;
+        if (destinationIndex < 0 || lengths[destinationIndex] < 1) {
+            return List.of();
+        }
+        BitSet layer = new BitSet();
+        layer.set(destinationIndex);
+        for (int length = lengths[destinationIndex] - 1; length > 0; length--) {
+            BitSet previous = new BitSet();
+            for (int to : layer.stream().toArray()) {
+                for (Arc arc : topology.getIncomingArcs(to)) {
+                    if (lengths[arc.from()] == length) {
+                        previous.set(arc.from());
+                    }
+                }
+            }
+            layer = previous;
+        }
+        return layer.stream().mapToObj(topology::getDomainId).toList();
     }
 
     /** Returns two diverse routes of least total length, the shorter first, or an empty list if there are none. */

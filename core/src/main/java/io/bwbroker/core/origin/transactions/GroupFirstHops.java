@@ -1,9 +1,6 @@
 package io.bwbroker.core.origin.transactions;
 
 import io.bwbroker.core.admission.LocalAttempt;
-import io.bwbroker.core.api.BrokerEnvironment;
-import io.bwbroker.core.model.routing.Exclusions;
-import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.origin.attempts.Sequences;
 import io.bwbroker.core.state.ActiveConfig;
 import io.bwbroker.core.state.DomainState;
@@ -23,7 +20,7 @@ final class GroupFirstHops {
     private final Set<String> neighbourIds = new TreeSet<>();
     private final long firstSequence;
 
-    GroupFirstHops(DomainState state, BrokerEnvironment environment, Sequences sequences, List<Reservation> members) {
+    GroupFirstHops(DomainState state, Sequences sequences, List<Reservation> members) {
         firstSequence = sequences.takeSequence();
         ActiveConfig config = state.getConfig();
         Set<String> lastDomainIds = new HashSet<>(Set.of(state.getDomainId()));
@@ -32,8 +29,7 @@ final class GroupFirstHops {
             if (member.getPathCount() > 0) {
                 addNeighbour(config.getTopology().findNextDomain(state.getDomainId(), member.getPath(0)));
             } else if (lastId != null && lastDomainIds.add(lastId)) {
-                Route route = config.getRouter().findRoute(lastId, Exclusions.NONE, _ -> true, environment.getRandom());
-                addNeighbour(route == null ? null : route.domains().get(1));
+                neighbourIds.addAll(config.getRouter().listFirstHops(lastId));
             }
         }
     }

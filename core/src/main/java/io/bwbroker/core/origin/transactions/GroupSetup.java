@@ -276,8 +276,7 @@ final class GroupSetup {
         }
         List<Reservation> reservations =
                 slots.stream().map(slot -> slot.member.reservation).toList();
-        this.firstHops =
-                new GroupFirstHops(transactions.state, transactions.environment, transactions.sequences, reservations);
+        this.firstHops = new GroupFirstHops(transactions.state, transactions.sequences, reservations);
         this.replacedLoads = new ReplacedLoads(
                 transactions.state,
                 transactions.resolver,
