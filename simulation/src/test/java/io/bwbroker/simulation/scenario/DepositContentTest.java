@@ -204,6 +204,29 @@ class DepositContentTest {
         scenario.finish();
     }
 
+    /** The first recovery leaves the event of the lasting outage to the link's owner. */
+    @Test
+    void laterRecoveryDoesNotRepeatTheEventOfAnEndedOutage() {
+        deposits.reserve("feed", createRequest("z", 1_000).setPath(createPath("a")));
+        Snapshot backup = scenario.createSnapshot("d0");
+        declareOutage("a");
+        deposits.restoreDomain("d0", backup);
+        scenario.runForMs(5_000);
+        deposits.<Boolean>callBroker("a", (broker, callback) -> broker.withdrawOutage("operator", "cut", callback));
+        scenario.runForMs(3_000);
+        backup = scenario.createSnapshot("d0");
+        deposits.reserve(
+                        "larger",
+                        ReservationRequest.newBuilder().setReplaces("feed").setMbps(2_000))
+                .getValue();
+        List<String> expected = listEvents();
+
+        deposits.restoreDomain("d0", backup);
+        scenario.runForMs(5_000);
+
+        assertThat(listEvents()).containsExactlyElementsOf(expected);
+    }
+
     private void declareOutage(String linkId) {
         Outage outage = Outage.newBuilder()
                 .setId("cut")

@@ -12,6 +12,7 @@ import io.bwbroker.proto.Event;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.OutageEvents;
 import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.StateHeader;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -71,10 +72,9 @@ public record OutageEventRebuilder(LeaderLog log) {
     private static boolean addDueEvents(Reservation reservation, DepositedRow.Builder row, LogRecord.Builder record) {
         OutageEvents pending = row.getOutageEvents();
         List<Event> events = pending.getEventsList();
-        int dueCount = Reservations.wasConfirmed(reservation) ? events.size() : 0;
-        while (dueCount > 0 && Reservations.isUnreleased(reservation) && !isRestoration(events.get(dueCount - 1))) {
-            dueCount--;
-        }
+        int dueCount = !Reservations.wasConfirmed(reservation)
+                ? 0
+                : Reservations.isUnreleased(reservation) ? countUntilRestoration(events) : events.size();
         if (dueCount > 0) {
             record.addUnreportedEvents(pending.toBuilder().clearEvents().addAllEvents(events.subList(0, dueCount)))
                     .addEventRows(row.setOutageEvents(
@@ -103,12 +103,35 @@ public record OutageEventRebuilder(LeaderLog log) {
         return "";
     }
 
+    /** Returns the number of {@code events} up to and including the last {@code RESTORED}. */
+    private static int countUntilRestoration(List<Event> events) {
+        int count = events.size();
+        while (count > 0 && !isRestoration(events.get(count - 1))) {
+            count--;
+        }
+        return count;
+    }
+
     private static boolean isRestoration(Event event) {
         return event.getType() == Event.Type.RESTORED;
     }
 
+    /** Omits the events that an earlier recovery has left to the link's owner, whose notice has published them since. */
     private DepositedRow getRow(String customer, String requestId) {
-        return Deposits.getRow(log::find, createKey(customer, requestId));
+        DepositedRow row = Deposits.getRow(log::find, createKey(customer, requestId));
+        List<Event> events = row.getOutageEvents().getEventsList();
+        int keptCount = countUntilRestoration(events);
+        StateHeader header =
+                keptCount == events.size() ? null : log.find(Table.HEADER.getFirstKey(), StateHeader.parser());
+        return header == null
+                        || row.getDepositId()
+                                > header.getRecovery().getScanStart().getDepositId()
+                ? row
+                : row.toBuilder()
+                        .setOutageEvents(row.getOutageEvents().toBuilder()
+                                .clearEvents()
+                                .addAllEvents(events.subList(0, keptCount)))
+                        .build();
     }
 
     private static ByteString createKey(String customer, String requestId) {
