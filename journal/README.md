@@ -77,6 +77,7 @@
 - [Pacing by processor pressure](decisions/pressure-pacing.md)
 - [What an entry costs, and pacing by the wait for a processor](decisions/replica-polls.md)
 - [Cost of an entry, and elections under starvation](decisions/replication-cost.md)
+- [A cheaper entry: the library's polls, the inode write and the disk's stalls](decisions/entry-cost.md)
 - [The CPU of a setup near capacity](decisions/cpu-per-setup.md)
 - [The sustained rate is far below the capacity](decisions/sustained-rate.md)
 - [What an HTTP call costs, in the node and in the generator](decisions/call-cost.md)

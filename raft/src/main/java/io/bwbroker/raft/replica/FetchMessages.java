@@ -58,6 +58,13 @@ final class FetchMessages {
                 && !causesTruncation(response);
     }
 
+    /** Returns whether {@code data} is a successful fetch response with records from the leader of {@code term}. */
+    static boolean hasRecordsOfLeader(ApiMessage data, int term) {
+        return isRecordsResponse(data)
+                && getPartition((FetchResponseData) data).currentLeader().leaderEpoch() == term
+                && getRecords(data).sizeInBytes() > 0;
+    }
+
     /** Requires {@link #isRecordsResponse}. */
     static MemoryRecords getRecords(ApiMessage response) {
         return (MemoryRecords) getPartition((FetchResponseData) response).records();

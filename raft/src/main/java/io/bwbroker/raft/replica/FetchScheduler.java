@@ -11,6 +11,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.raft.Isolation;
 import org.apache.kafka.raft.QuorumState;
+import org.apache.kafka.raft.ValidOffsetAndEpoch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,11 +34,9 @@ final class FetchScheduler {
         Request fetch;
 
         long receiveTimeMs;
-        /** Whether the library has seen {@code fetch}. */
+        /** Whether the library has counted {@code fetch} as an acknowledgement. */
         boolean submitted;
 
-        /** Whether the library has found in the current term that {@code fetch} continues the leader's log. */
-        boolean validated;
         /** The end of the follower's log, if its last record is of the current term, or else 0. */
         long matchOffset;
 
@@ -103,7 +102,6 @@ final class FetchScheduler {
         follower.fetch = fetch;
         follower.receiveTimeMs = clock.getElapsedMs();
         follower.submitted = false;
-        follower.validated = false;
         follower.voting = voting;
         follower.eager &= voting;
         FetchRequestData.FetchPartition partition = getPartition(fetch);
@@ -140,12 +138,21 @@ final class FetchScheduler {
             if (fetch != null
                     && !follower.submitted
                     && isAheadOfHighWatermark(follower)
-                    && !isAheadOfDurableLog(follower)) {
+                    && !isAheadOfDurableLog(follower)
+                    && continuesLog(follower, fetch)) {
                 follower.submitted = true;
-                // The response is discarded: sendResponses builds one that includes the entries proposed meanwhile.
-                follower.validated = FetchMessages.isRecordsResponse(submitFetch(fetch));
+                engine.recordAcknowledgement(follower.index, follower.matchOffset);
             }
         }
+    }
+
+    /** Returns whether {@code fetch} is addressed to this leader, and follows an entry that it has appended in this term. */
+    private boolean continuesLog(Follower follower, Request fetch) {
+        return follower.matchOffset > 0
+                && engine.getQuorum().isLeader()
+                && engine.getQuorum().epoch() == term
+                && getPartition(fetch).currentLeaderEpoch() == term
+                && log.validateOffsetAndEpoch(follower.matchOffset, term).kind() == ValidOffsetAndEpoch.Kind.VALID;
     }
 
     private boolean isAheadOfHighWatermark(Follower follower) {
@@ -204,7 +211,7 @@ final class FetchScheduler {
         return false;
     }
 
-    /** A validated fetch only needs its records. A heartbeat always passes the library, which tracks liveness. */
+    /** A fetch that continues the log only needs its records. The library's client answers every other. */
     private FetchResponseData createResponse(Follower follower, Request fetch) {
         QuorumState quorum = engine.getQuorum();
         if (follower.matchOffset == 0 && quorum.isLeader() && termHistory.isTermReused(getPartition(fetch))) {
@@ -213,12 +220,13 @@ final class FetchScheduler {
             termHistory.reportReusedTerm(getPartition(fetch), FetchMessages.getPartition(response));
             return response;
         }
-        if (!follower.validated
-                || !quorum.isLeader()
-                || quorum.epoch() != term
-                || follower.matchOffset < log.startOffset()
-                || follower.matchOffset == log.endOffset().offset()) {
+        if (!continuesLog(follower, fetch)) {
             return submitFetch(fetch);
+        }
+        // The library also tracks liveness by acknowledgements, so a heartbeat repeats the last one.
+        boolean heartbeat = follower.matchOffset == log.endOffset().offset();
+        if (follower.voting && (!follower.submitted || heartbeat)) {
+            engine.recordAcknowledgement(follower.index, follower.matchOffset);
         }
         return FetchMessages.createRecordsResponse(
                 term,
@@ -322,7 +330,6 @@ final class FetchScheduler {
             stallStartMs = 0;
             for (Follower follower : followers) {
                 follower.eager = false;
-                follower.validated = false;
                 follower.matchOffset = 0;
                 follower.logEndAtLastResponse = 0;
             }

@@ -263,10 +263,10 @@ record MessageRouter(
         if (data instanceof VoteResponseData) {
             unanimousElection.handleVoteResponse(
                     senderIndex, header.diskState(), new Response(response.correlationId(), data));
+            engine.runDueWork();
         } else {
-            engine.getChannel().completeRequest(senderIndex, response.correlationId(), data);
+            engine.handleResponse(senderIndex, response.correlationId(), data);
         }
-        engine.runDueWork();
     }
 
     /** Only members that were rolled back elect a second leader in a term. The library throws when it hears of one. */

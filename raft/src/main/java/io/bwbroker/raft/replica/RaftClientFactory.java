@@ -80,11 +80,17 @@ final class RaftClientFactory {
         }
     }
 
-    /** Fetches wait in {@link FetchScheduler}, so the library waits only for commits, which have no timeout. */
-    private static final class NoExpiration implements ExpirationService {
+    /**
+     * Fetches wait in {@link FetchScheduler}, so the library waits only for commits, to tell its listeners their time. It has no
+     * listener, and would retain each batch, because {@link RaftEngine#recordAcknowledgement} ends no wait.
+     */
+    private static final class NoWaiting implements ExpirationService {
+        private final CompletableFuture<Long> completed = CompletableFuture.completedFuture(0L);
+
         @Override
+        @SuppressWarnings("unchecked")
         public <T> CompletableFuture<T> failAfter(long timeoutMs) {
-            return new CompletableFuture<>();
+            return (CompletableFuture<T>) completed;
         }
     }
 
@@ -137,7 +143,7 @@ final class RaftClientFactory {
                     log,
                     new SmallBufferPool(entryBytes),
                     time,
-                    new NoExpiration(),
+                    new NoWaiting(),
                     /* fetchMaxWaitMs */ 0,
                     /* canBecomeVoter */ true,
                     CLUSTER_ID,

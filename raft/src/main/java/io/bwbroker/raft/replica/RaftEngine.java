@@ -3,10 +3,16 @@ package io.bwbroker.raft.replica;
 import io.bwbroker.raft.log.DurableRaftLog;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.raft.FollowerState;
 import org.apache.kafka.raft.KafkaRaftClient;
+import org.apache.kafka.raft.LeaderState;
 import org.apache.kafka.raft.LogOffsetMetadata;
 import org.apache.kafka.raft.QuorumState;
 import org.apache.kafka.raft.RaftRequest;
@@ -16,9 +22,13 @@ import org.apache.kafka.raft.ReplicaKey;
 /**
  * Drives the library's client synchronously. No listener is registered with it: {@link EntryApplier} reads committed
  * records from the log, which avoids KAFKA-21234, and the role comes from the quorum state, which shows a resignation.
+ *
+ * <p>A message that only continues the current term's log goes to the library's leader or follower state, without a poll of its
+ * client. See journal/decisions/entry-cost.md.
  */
 final class RaftEngine {
     private final ReplicaClock clock;
+    private final DurableRaftLog log;
     private final RequestChannel channel = new RequestChannel();
     private final InlineMessageQueue queue = new InlineMessageQueue();
     private final KafkaRaftClient<byte[]> client;
@@ -34,6 +44,7 @@ final class RaftEngine {
             DurableRaftLog log,
             ElectionStore electionStore) {
         this.clock = clock;
+        this.log = log;
         fetchTimeoutMs = options.fetchTimeoutMs();
         client = RaftClientFactory.createClient(
                 environment, options, clock, log, electionStore, channel, queue, () -> appendedEntryBytes);
@@ -88,6 +99,60 @@ final class RaftEngine {
         return response.resultNow().data();
     }
 
+    /** Tells this leader that a voter has synced the log before {@code endOffset}, which must continue the local one. */
+    void recordAcknowledgement(int memberIndex, long endOffset) {
+        LeaderState<byte[]> leader = quorum.leaderStateOrThrow();
+        if (leader.updateReplicaState(createKey(memberIndex), clock.milliseconds(), new LogOffsetMetadata(endOffset))) {
+            log.updateHighWatermark(leader.highWatermark().orElseThrow());
+        }
+    }
+
+    /** Handles the response to a request of the library, unless a different request has replaced {@code correlationId}. */
+    void handleResponse(int memberIndex, int correlationId, ApiMessage response) {
+        RaftRequest.Outbound request = channel.getPendingRequest(memberIndex);
+        if (request != null
+                && request.correlationId() == correlationId
+                && isContinuedBy(request, response)
+                && tryAppendRecords((FetchResponseData) response)) {
+            FetchMessages.getPartition((FetchRequestData) request.data())
+                    .setLastFetchedEpoch(log.lastFetchedEpoch())
+                    .setFetchOffset(log.endOffset().offset())
+                    .setHighWatermark(getHighWatermark());
+            channel.repeatFetch(request);
+        } else {
+            channel.completeRequest(memberIndex, correlationId, response);
+            runDueWork();
+        }
+    }
+
+    /** The client times a request from its creation, so it must see a response long before that timeout. */
+    private boolean isContinuedBy(RaftRequest.Outbound request, ApiMessage response) {
+        return getDelayMs() > 0
+                && clock.milliseconds() - request.createdTimeMs() < fetchTimeoutMs / 5
+                && request.destination().id() == getFollowedIndex()
+                && request.data() instanceof FetchRequestData fetch
+                && FetchMessages.getPartition(fetch).currentLeaderEpoch() == quorum.epoch()
+                && FetchMessages.hasRecordsOfLeader(response, quorum.epoch());
+    }
+
+    /** Returns false, with the log unchanged, if the records are invalid. The client then reports them and fetches again. */
+    private boolean tryAppendRecords(FetchResponseData response) {
+        try {
+            log.appendAsFollower(FetchMessages.getRecords(response), quorum.epoch());
+        } catch (CorruptRecordException | InvalidRecordException _) {
+            return false;
+        }
+        log.flush(false);
+        FollowerState follower = quorum.followerStateOrThrow();
+        long highWatermark = Math.min(
+                log.endOffset().offset(), FetchMessages.getPartition(response).highWatermark());
+        if (highWatermark >= 0 && follower.updateHighWatermark(OptionalLong.of(highWatermark))) {
+            log.updateHighWatermark(new LogOffsetMetadata(highWatermark));
+        }
+        follower.resetFetchTimeoutForSuccessfulFetch(clock.milliseconds());
+        return true;
+    }
+
     /** Appends one record in the current term and starts its sync. Requires leadership. */
     void appendRecord(byte[] entry) {
         appendedEntryBytes = entry.length;
@@ -115,9 +180,11 @@ final class RaftEngine {
 
     /** Counts as a fetch for the check by which this leader resigns without a majority. It acknowledges no entry. */
     void recordFollowerContact(int memberIndex) {
-        quorum.leaderStateOrThrow()
-                .updateCheckQuorumForFollowingVoter(
-                        ReplicaKey.of(memberIndex, ReplicaKey.NO_DIRECTORY_ID), clock.milliseconds());
+        quorum.leaderStateOrThrow().updateCheckQuorumForFollowingVoter(createKey(memberIndex), clock.milliseconds());
+    }
+
+    private static ReplicaKey createKey(int memberIndex) {
+        return ReplicaKey.of(memberIndex, ReplicaKey.NO_DIRECTORY_ID);
     }
 
     /** Makes a resigned leader enter the next term and start a pre-vote, without the election timeout before each step. */

@@ -73,6 +73,12 @@ final class RequestChannel implements NetworkChannel {
         }
     }
 
+    /** Queues a pending fetch again after its response was handled outside the library, which still waits for one. */
+    void repeatFetch(RaftRequest.Outbound fetch) {
+        sentFetches.remove(fetch.destination().id());
+        unsentRequests.add(fetch);
+    }
+
     /** Fails the pending request to a member, if there is one. The library retries it after a backoff. */
     void failRequest(int memberIndex) {
         RaftRequest.Outbound request = getPendingRequest(memberIndex);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.raft.replica.ReplicaOptions;
+import java.lang.ref.WeakReference;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -83,6 +84,18 @@ class CommitTest {
         long startCount = fixture.group.getMessageCount();
         fixture.commitEntries(1000);
         assertThat(fixture.group.getMessageCount() - startCount).isLessThan(2150L * (memberCount / 2));
+    }
+
+    @Test
+    void leaderRetainsNoAppliedEntry() {
+        GroupFixture fixture = GroupFixture.startGroup(3, 1);
+        HistoryStateMachine leader = fixture.group.getStateMachine(fixture.group.findLeader());
+        fixture.commitEntries(10);
+        WeakReference<byte[]> entry = leader.getLastProposedEntry();
+        fixture.commitEntries(10);
+        System.gc();
+        assertThat(entry.refersTo(null)).isTrue();
+        fixture.awaitConvergence();
     }
 
     @ParameterizedTest

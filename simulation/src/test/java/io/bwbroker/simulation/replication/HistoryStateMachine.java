@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import io.bwbroker.core.api.StateMachine;
 import io.bwbroker.core.model.store.KeyValueStore;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -57,6 +58,7 @@ final class HistoryStateMachine implements StateMachine {
     private boolean leading;
     private Urgency urgency = Urgency.NONE;
     private int entryBytes;
+    private WeakReference<byte[]> lastProposedEntry = new WeakReference<>(null);
 
     HistoryStateMachine(History history, KeyValueStore store, SimulatedDisk disk) {
         this.history = history;
@@ -70,6 +72,10 @@ final class HistoryStateMachine implements StateMachine {
 
     int getRestoreCount() {
         return restoreCount;
+    }
+
+    WeakReference<byte[]> getLastProposedEntry() {
+        return lastProposedEntry;
     }
 
     /** Makes the leader propose one entry of {@code sizeBytes}. Requests merge until it is proposed. */
@@ -136,7 +142,9 @@ final class HistoryStateMachine implements StateMachine {
         urgency = Urgency.NONE;
         long value = history.nextValue++;
         proposedValues.add(value);
-        return ByteBuffer.allocate(entryBytes).putLong(value).array();
+        byte[] entry = ByteBuffer.allocate(entryBytes).putLong(value).array();
+        lastProposedEntry = new WeakReference<>(entry);
+        return entry;
     }
 
     private static void recordValue(List<Long> values, int index, long value) {
