@@ -79,7 +79,7 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
     }
 
     /** Returns the reservation IDs of the reroutes of the last {@link #REROUTE_TIMEOUT_MS}, and of what they replace. */
-    private Set<String> listRecentRerouteIds() {
+    Set<String> listRecentRerouteIds() {
         long minArrivalMs = Scheduler.EPOCH_MS + federation.getScheduler().getTimeUs() / 1000 - REROUTE_TIMEOUT_MS;
         Set<String> ids = new HashSet<>();
         for (DomainModel domain : model.getDomains()) {

@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Checks a federation in which the domain {@code deadId} stays down, and no other fault remains. */
@@ -103,12 +104,14 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId) {
         }
         createTimeoutChecker(startMs, exemptsCrossing, /* precedesResume= */ false)
                 .runForMs(settleMs);
+        // The next check covers what a reroute has only just replaced.
+        Set<String> recentIds = checked.listRecentRerouteIds();
         for (DomainModel domain : listLiveDomains()) {
             for (String id : earlierIds.get(domain)) {
                 Reservation reservation = domain.findReservation(id);
                 if (Outcomes.isPending(reservation) || reservation.getPhase() == Phase.RELEASING) {
                     verify(
-                            exemptsCrossing && dependsOnDeadDomain(domain, id, reservation),
+                            recentIds.contains(id) || (exemptsCrossing && dependsOnDeadDomain(domain, id, reservation)),
                             "%s has not finished %s",
                             domain.getId(),
                             reservation);

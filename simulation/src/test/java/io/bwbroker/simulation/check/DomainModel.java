@@ -209,7 +209,7 @@ public final class DomainModel {
         checkOverlaps(hold);
         checkCapacity(allocation.getLinksList());
         checkNoLoadDuringOutages(hold);
-        prices.checkHold(hold, config.getTerms().getPricing());
+        prices.checkHold(hold, config.getTerms().getPricing(), entryTimeMs);
 
         String upstream = hold.getUpstreamDomain();
         if (!upstream.isEmpty() && config.getTerms().getAdmission().hasMaxHoldsPerNeighbour()) {
