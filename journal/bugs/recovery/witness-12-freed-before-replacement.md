@@ -8,3 +8,6 @@ because another signal had shown the replacement to be confirmed, the receipt la
 **Wrong guess.** A replacement on another path seemed to be enough to cause it, but that test passed without a fix. The `RELEASE` of the old reservation must also be late.
 
 **Fix.** The credit's receipt has the flag too. **Test.** `RecoveredHistoryTest.replacementIsAllocatedFirstAfterALateRelease`.
+
+**A second cause.** The delayed events were published as soon as the scans had ended, also while the replacement was in conflict. They now wait until the conflicts have ended or the domain admits
+(`replacementIsAllocatedFirstAfterAConflict`). A conflict that outlasts the suspension still gets `freed` first, since the old capacity can then be sold.

@@ -99,11 +99,6 @@ public final class RecoveryManager implements SignalFilter {
         ReservationRebuilder reservations = origin.createReservationRebuilder();
         RecoveredGroups groups = new RecoveredGroups(log, environment, records, reservations);
         DelayedEvents events = new DelayedEvents(reader);
-        origin.getResumer().addResumeListener(() -> {
-            if (state.getHeaderView().getRecoveredCount() > 0) {
-                events.publishRemainingEvents();
-            }
-        });
         witnessTable = new WitnessTable(state, log);
         NeighbourDirectory neighbours = new NeighbourDirectory(state, log, sessions, witnessTable);
         RecordImporter importer = new RecordImporter(
@@ -146,6 +141,12 @@ public final class RecoveryManager implements SignalFilter {
         gossip = new RecoveryGossip(state, scheduler, channel, recoveredDomainListener);
         recovery = new DomainRecovery(
                 state, reader, channel, records, importer, deposits, neighbours, gate, this::onRecoveryProgress);
+        origin.getResumer().addResumeListener(() -> {
+            // A replacement may still be in conflict. The domain sells nothing meanwhile.
+            if (state.getHeaderView().getRecoveredCount() > 0 && recovery.getPhase() != RecoveryPhase.COLLECTED) {
+                events.publishRemainingEvents();
+            }
+        });
         scanResponder = new ScanResponder(state, reader, channel, records, recovery::getDepth);
         tracer = new CommitTracer(state, log, reader, channel, records, participant, this::onUncommittedAttempt);
         relay = new CommitRelay(log, channel, records, recovery, tracer);

@@ -108,6 +108,36 @@ class RecoveredHistoryTest {
     }
 
     @Test
+    void replacementIsAllocatedFirstAfterAConflict() {
+        scenario.changeConfig(
+                "d1", ConfigChange.newBuilder().setSetCapacity(FederationSpec.createCapacity("l0", 2_000)));
+        ConfigChange.Builder increase =
+                ConfigChange.newBuilder().setSetCapacity(FederationSpec.createCapacity("l0", 10_000));
+        scenario.reserve("old", 1_000);
+        Snapshot backup = scenario.createSnapshot("d1");
+        scenario.changeConfig("d1", increase);
+        scenario.await(scenario.checker.reserve(
+                        "d0",
+                        "new",
+                        ReservationRequest.newBuilder()
+                                .setReplaces("old")
+                                .setMbps(8_000)
+                                .build()))
+                .getValue();
+        scenario.runForMs(1_000);
+        List<Object> expected = describeEvents("d1");
+        scenario.restore("d1", backup);
+        scenario.start("d1");
+        scenario.runForMs(5_000);
+        assertThat(scenario.getRecovery("d1").conflicts()).isNotEmpty();
+
+        scenario.changeConfig("d1", increase);
+        scenario.startAndResume("d1");
+
+        assertThat(describeEvents("d1")).isEqualTo(expected);
+    }
+
+    @Test
     void refusalNamesTheConflictThatBlocksALink() {
         scenario.changeConfig(
                 "d1", ConfigChange.newBuilder().setSetCapacity(FederationSpec.createCapacity("l0", 2_000)));
