@@ -66,7 +66,7 @@ Markers and the slow-path rule alone took the race through one slow domain from 
 - **The limit of a minute** refused requests of a slow race. A flag that let them age more slowly behind delayed holds missed races with round trips under a second. The minute now applies only after evidence of a fault.
 - **`OVERLOADED` was retried every 50 ms,** each time with an `ABORT` along the whole path. Five requests kept a slow domain 100 s behind, and so the quota full. The backoff now grows with the request's age.
 - **Markers are work too.** With up to 100 ms a signal, 24 of 60 seeds of the load run failed. Backing markers off, with the changes above, left 3 of 100, and in one of them markers were 57% of all messages.
-  Their interval cannot exceed 4 s without risking the third promise, so the run now stops at 40 ms.
+  Their interval cannot exceed 4 s without risking the third promise, so the run stopped at 40 ms, until the [pacing](#markers-that-saturate-a-domain) below.
 - **A neighbour's feature level can be missing on one side only,** when `charge-drift` drops its evidence. That side then swallowed markers, and the backstop of one signal a second fell behind the losses.
   A marker now proves its sender's level.
 
@@ -81,3 +81,23 @@ Markers and the slow-path rule alone took the race through one slow domain from 
   so a node that is shedding answers 429 instead, and the Java client repeats a 408.
 - **The carrier that hangs.** Answering a replacement once its release is a second old restores the old wait, but in 8 of 100 load seeds a 201 then left the old reservation `releasing` on a reachable path,
   against the API's promise. Heartbeats are a second apart, so nothing tells a hung carrier from a slow one that early. We undid it.
+
+## Markers that saturate a domain
+
+At up to 100 ms a signal, 4 of 300 load seeds still had holds after 4 minutes. None was a refusal. About 35 paths crossed the slowest domain, each with a marker every 4 s that it handled twice.
+That is more than its 10 signals a second, so its queue grew without bound, and round trips passed 100 s.
+
+| Option | Seeds that do not drain |
+| --- | --- |
+| A marker every 1, 2 or 3 standing round trips | 1, 1 and 0 of 5 that had failed |
+| Every 4, where a round trip stands once a marker that was sent after it confirms it | 7 of 600. That confirmation comes after 100 s, too late. |
+| Confirmed by a marker that returns a second later | 3 of 9 that had failed |
+| That, and a repetition after a quarter of the wait | 0 of 600. But two late markers during faults then delayed a refusal or a hold's release, in 2 of 4,800 runs with faults. |
+| **The same, only for round trips of 10 s or more** | 0 of 600, and none of those 4,800 fails |
+| Only a quarter of the time since all markers were last back | 6 of those 9 |
+| Only raising the 4 s to 60 s | 0 of those 9. Not chosen: one late marker and one lost would delay a hold's release beyond 10 s. |
+
+The cost: after round trips of 10 s, a lost signal waits for up to four of its round trips, and at most a minute. A new session still repeats its signals at once.
+
+The race of 400 on real processes (`chaos last-capacity`, three alternating runs) has a median round of 136 ms (135 to 137) against 124 ms (116 to 131) in the previous release. In three runs each on a busy machine,
+a path through a killed or stopped carrier was refused after 4.1 to 4.5 s in both. A replacement away from a killed one took 0.3 to 0.5 s in both, and from a stopped one 2.8 to 3.1 s against 1.6.

@@ -18,8 +18,16 @@ public final class PathMonitor {
     /** With the wait for the first marker, that is within the timeout of a call. */
     private static final long MARKER_TIMEOUT_MS = 3500;
 
-    /** A lost marker must be replaced well within the 10 s of the third promise, however slow the path has been. */
+    /** A lost marker must be replaced well within the 10 s of the third promise, unless the path has a standing queue. */
     private static final long MAX_MARKER_INTERVAL_MS = 4000;
+
+    /** Markers are this many standing round trips apart, and repeated after that fraction of a long wait. At a fixed rate, those of many paths could take all of a domain's time. */
+    private static final int STANDING_ROUND_TRIP_FACTOR = 4;
+
+    /** A path with such round trips exceeds the time of the third promise anyway. */
+    private static final long MIN_STANDING_ROUND_TRIP_MS = 10_000;
+
+    private static final long MAX_STANDING_INTERVAL_MS = 60_000;
 
     private static final long IDLE_TIMEOUT_MS = 2 * Limits.DEADLINE_MS;
 
@@ -42,6 +50,13 @@ public final class PathMonitor {
         long waitStartMs;
 
         long roundTripMs;
+        /** The least round trip since {@link #sampleStartMs}. Markers that return together may all have met one pause. */
+        long sampleMs;
+
+        long sampleStartMs = sentMs;
+        /** The lesser of the last two samples. */
+        long standingRoundTripMs;
+
         long queryMs;
         boolean reachedEnd;
 
@@ -51,8 +66,29 @@ public final class PathMonitor {
 
         /** Markers are work too, so they become rarer while none returns, and on a slow path follow each other by a round trip. */
         boolean isMarkerDue(long minIntervalMs, long nowMs) {
-            long backoffMs = isAwaitingMarker() ? Math.min((nowMs - waitStartMs) / 2, MAX_MARKER_INTERVAL_MS) : 0;
-            return nowMs - sentMs >= Math.max(Math.max(minIntervalMs, backoffMs), roundTripMs);
+            long waitMs = isAwaitingMarker() ? nowMs - waitStartMs : 0;
+            long backoffMs = Math.clamp(
+                    waitMs / STANDING_ROUND_TRIP_FACTOR,
+                    Math.min(waitMs / 2, MAX_MARKER_INTERVAL_MS),
+                    MAX_STANDING_INTERVAL_MS);
+            return nowMs - sentMs >= Math.max(Math.max(minIntervalMs, backoffMs), getPacingIntervalMs());
+        }
+
+        long getPacingIntervalMs() {
+            return standingRoundTripMs >= MIN_STANDING_ROUND_TRIP_MS
+                    ? Math.min(STANDING_ROUND_TRIP_FACTOR * standingRoundTripMs, MAX_STANDING_INTERVAL_MS)
+                    : Math.min(roundTripMs, MAX_MARKER_INTERVAL_MS);
+        }
+
+        void recordRoundTrip(long markerSentMs, long nowMs) {
+            roundTripMs = nowMs - markerSentMs;
+            if (nowMs - sampleStartMs >= SLOW_ROUND_TRIP_MS) {
+                standingRoundTripMs = sampleMs;
+                sampleMs = roundTripMs;
+                sampleStartMs = nowMs;
+            }
+            sampleMs = Math.min(sampleMs, roundTripMs);
+            standingRoundTripMs = Math.min(standingRoundTripMs, roundTripMs);
         }
     }
 
@@ -109,7 +145,7 @@ public final class PathMonitor {
             long nowMs = scheduler.getMonotonicMs();
             state.drainedMs = sentMs;
             state.reachedEnd = reachedEnd;
-            state.roundTripMs = Math.min(nowMs - sentMs, MAX_MARKER_INTERVAL_MS);
+            state.recordRoundTrip(sentMs, nowMs);
             state.waitStartMs = nowMs;
             drainListener.accept(path);
         }
@@ -144,7 +180,7 @@ public final class PathMonitor {
         PathState state = statesByPath.get(path);
         return state != null
                 && state.isAwaitingMarker()
-                && scheduler.getMonotonicMs() - state.waitStartMs >= MARKER_TIMEOUT_MS + state.roundTripMs;
+                && scheduler.getMonotonicMs() - state.waitStartMs >= MARKER_TIMEOUT_MS + state.getPacingIntervalMs();
     }
 
     private boolean acceptsMarkers(List<String> path) {

@@ -21,8 +21,8 @@ final class LoadRun {
     private static final Set<Refusal.Reason> FAULT_REASONS = Set.of(Refusal.Reason.TIMEOUT, Refusal.Reason.UNREACHABLE);
     private static final int BURST_COUNT = 3;
     private static final long BURST_DURATION_US = 200_000;
-    /** A thousand times that of a real node. At 100 ms the markers that the third promise needs can saturate a domain. */
-    private static final long MAX_PROCESSING_TIME_US = 40_000;
+    /** Thousands of times that of a real node. */
+    private static final long MAX_PROCESSING_TIME_US = 100_000;
 
     private static final long DRAIN_MS = 240_000;
 
