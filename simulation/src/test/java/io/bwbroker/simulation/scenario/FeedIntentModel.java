@@ -1,13 +1,16 @@
 package io.bwbroker.simulation.scenario;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeMap;
 import com.google.common.collect.TreeRangeSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a customer has asked of one feed, by the rules of docs/customer/feeds.md. It learns of no termination, reroute or failover. */
@@ -18,6 +21,9 @@ final class FeedIntentModel {
     /** Each request since the last revision has added a layer, which maps its time to the ID of the extra time. The later layer prevails. */
     static final class Leg {
         private final Map<String, RangeMap<Long, String>> layersByRequestId = new LinkedHashMap<>();
+
+        /** The layers of moved extra time, which still shares the reservation of other time. */
+        private final Set<String> movedIds = new HashSet<>();
 
         RangeMap<Long, String> getSegments() {
             RangeMap<Long, String> segments = TreeRangeMap.create();
@@ -107,7 +113,10 @@ final class FeedIntentModel {
     }
 
     /** The request {@code requestId} gives the extra time {@code oldId} the time {@code newTime}. */
-    void replaceExtraTime(Leg leg, String oldId, String requestId, Range<Long> newTime, long nowS) {
+    void replaceExtraTime(Leg leg, String oldId, boolean hasMoved, String requestId, Range<Long> newTime, long nowS) {
+        if (hasMoved) {
+            leg.movedIds.add(requestId);
+        }
         Range<Long> oldRun =
                 leg.getTime().rangeContaining(leg.getExtraTime(oldId).span().lowerEndpoint());
         long oldStartS = leg.getExtraTime(oldId).span().lowerEndpoint();
@@ -123,9 +132,15 @@ final class FeedIntentModel {
         if (newTime.upperEndpoint() <= oldTime.upperEndpoint()) {
             kept.putAll(leg.getSegments().subRangeMap(oldTime).subRangeMap(newTime));
         }
-        RangeMap<Long, String> oldLayer = leg.layersByRequestId.get(oldId);
-        (oldLayer == null || oldLayer.asMapOfRanges().isEmpty() ? leg.layersByRequestId.get(MAIN) : oldLayer)
-                .remove(oldTime.intersection(Range.atLeast(nowS)));
+        boolean hasOwnLayer = leg.layersByRequestId.containsKey(oldId) && !leg.movedIds.contains(oldId);
+        RangeMap<Long, String> oldLayer = leg.layersByRequestId.get(hasOwnLayer ? oldId : MAIN);
+        Range<Long> undelivered = oldTime.intersection(Range.atLeast(nowS));
+        RangeSet<Long> movedTime = TreeRangeSet.create(List.of(undelivered));
+        movedTime.removeAll(oldLayer.asMapOfRanges().keySet());
+        oldLayer.remove(undelivered);
+        Maps.filterKeys(leg.layersByRequestId, leg.movedIds::contains)
+                .values()
+                .forEach(layer -> movedTime.asRanges().forEach(layer::remove));
         leg.addLayer(requestId, newTime, MAIN).putAll(kept);
         followReplacement(leg, oldTime.lowerEndpoint(), oldRun, newTime, nowS);
     }

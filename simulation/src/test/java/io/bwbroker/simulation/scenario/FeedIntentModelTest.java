@@ -125,7 +125,10 @@ class FeedIntentModelTest {
 
     private void extendLeg(Leg leg, String requestId) {
         Reservation base = selectElement(listPartsInInterval(leg));
-        if (base != null) {
+        RangeSet<Long> beforeEnd = TreeRangeSet.create(List.of(Range.lessThan(model.endS)));
+        boolean mayCoverMovedTime =
+                leg == model.primary && coversMovedExtraTime(leg, beforeEnd, Range.atLeast(model.endS));
+        if (base != null && !mayCoverMovedTime) {
             steps.add("extend " + base.getRequestId() + " as " + requestId);
             feeds.extend(requestId, base.getRequestId());
             model.extendLeg(leg, requestId, 1_800);
@@ -194,7 +197,7 @@ class FeedIntentModelTest {
         } else {
             assertThat(call.getReply()).as("after %s", steps).isNotInstanceOf(Reply.Failure.class);
             assertThat(call.getValue().getPhase()).as("after %s", steps).isEqualTo(Reservation.Phase.CONFIRMED);
-            model.replaceExtraTime(leg, oldId, requestId, newTime, feeds.getNowS());
+            model.replaceExtraTime(leg, oldId, hasMoved, requestId, newTime, feeds.getNowS());
         }
     }
 
@@ -238,7 +241,8 @@ class FeedIntentModelTest {
             return;
         }
         Supplier<ClientCall<?>> startChange;
-        if (random.nextInt(3) == 0) {
+        // Beside time that was left behind, the two orders of an extension and a release are both valid and differ.
+        if (random.nextInt(3) == 0 && leg.getTime().span().upperEndpoint() <= model.endS) {
             steps.add("start extension " + changeId);
             ReservationRequest.Builder extension = ReservationRequest.newBuilder()
                     .setExtendedRequestId(listPartsInInterval(leg).getFirst().getRequestId())
@@ -299,7 +303,7 @@ class FeedIntentModelTest {
                 if (extraId.isEmpty()) {
                     model.replaceTime(leg, Reservations.getOriginalId(other), time, requestId, time, feeds.getNowS());
                 } else {
-                    model.replaceExtraTime(leg, extraId, requestId, time, feeds.getNowS());
+                    model.replaceExtraTime(leg, extraId, false, requestId, time, feeds.getNowS());
                 }
                 assertIntent();
             }

@@ -276,6 +276,35 @@ class NamedPartTest {
     }
 
     @Test
+    void releaseOfMovedExtraTimeKeepsTheExtraTimeThatItOverlaps() {
+        reserveDelayedMatch(false, 1_800);
+        feeds.extend("penalties", "feed");
+        feeds.reserve("longer", createReplacement("extra").setDurationS(2_400));
+
+        feeds.awaitReply(feeds.scenario.release("longer")).getValue();
+
+        assertThat(feeds.listLive(false).getLast()).returns("penalties", Reservation::getRequestId);
+        assertThat(LegSegments.listSegments(feeds.getFeed().getIntent(), "").getLast())
+                .returns("penalties", FeedSegment::getRequestId)
+                .returns(START_S + 7_200, FeedSegment::getStartS);
+    }
+
+    /** Each release leaves the end of the delayed match in a remainder, and both join the chain of the first reservation. */
+    @Test
+    void idOfARemainderStandsForNoOtherRemainder() {
+        feeds.reserve("feed", createRequest().setDurationS(7_200));
+        List.of("extra", "penalties", "third").forEach(requestId -> feeds.extend(requestId, "feed"));
+        feeds.revise(FeedRevision.newBuilder().setStartS(START_S + 3_600));
+        feeds.awaitReply(feeds.scenario.release("extra")).getValue();
+        feeds.awaitReply(feeds.scenario.release("penalties")).getValue();
+        List<Reservation> parts = feeds.listLive(false);
+
+        feeds.awaitReply(feeds.scenario.release(parts.get(2).getRequestId())).getValue();
+
+        assertThat(feeds.listLive(false)).contains(parts.get(0), parts.get(1)).doesNotContain(parts.get(2));
+    }
+
+    @Test
     void feedDoesNotEndInReleasedTime() {
         feeds.reserve("feed", createRequest());
         feeds.extend("first", "feed");

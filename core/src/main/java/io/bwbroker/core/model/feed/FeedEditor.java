@@ -196,12 +196,24 @@ public final class FeedEditor {
         return this;
     }
 
-    /** Removes from the intent what the request ID of {@code named} stands for, whichever reservations carry it. */
+    /** Removes from the intent what the request ID of {@code named} stands for, once no reservation carries it. */
     public FeedEditor releaseNamedTime(Reservation named, long nowS) {
+        return releaseNamedTime(named, getLegState(named.getLegId()).listBooked(), nowS);
+    }
+
+    /** {@code keptParts} stay booked, so their extra time gets back what that of {@code named} has covered. */
+    FeedEditor releaseNamedTime(Reservation named, List<Reservation> keptParts, long nowS) {
         if (!Reservations.isExtraTime(named)) {
             releaseReservationTime(named, nowS);
             return this;
         }
+        keptParts.stream()
+                .filter(other -> !Reservations.getSegmentId(other).equals(Reservations.getSegmentId(named)))
+                .forEach(other -> editIntent()
+                        .uncoverTime(
+                                Set.of(Reservations.getSegmentId(named)),
+                                other,
+                                NamedPart.getOwnTime(feed.getIntent(), other, nowS)));
         for (FeedSegment segment : LegSegments.listExtraTime(feed.getIntent(), named)) {
             editIntent().releaseTime(named.getLegId(), LegSegments.getTime(segment), nowS);
             removeBackupIfEmpty(createRelease(named, LegSegments.getTime(segment), nowS));
@@ -283,9 +295,16 @@ public final class FeedEditor {
                 .sorted(Comparator.comparingLong(Reservation::getArrivalMs).reversed())
                 .toList();
         for (Reservation other : others) {
+            Set<String> ownerIds = new HashSet<>(Set.of(Reservations.getSegmentId(old)));
+            // It may also carry extra time that has moved.
+            LegSegments.listSegments(feed.getIntent(), old.getLegId()).stream()
+                    .filter(segment -> LegSegments.isExtraTime(segment)
+                            && Reservations.getInterval(old).encloses(LegSegments.getTime(segment))
+                            && !Reservations.getInterval(other).encloses(LegSegments.getTime(segment)))
+                    .forEach(segment -> ownerIds.add(segment.getRequestId()));
             givenUp.subRangeSet(Reservations.getInterval(other))
                     .asRanges()
-                    .forEach(time -> editIntent().uncoverTime(old, other, time));
+                    .forEach(time -> editIntent().uncoverTime(ownerIds, other, time));
             givenUp.remove(Reservations.getInterval(other));
         }
     }

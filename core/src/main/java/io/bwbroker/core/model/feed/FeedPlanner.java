@@ -6,6 +6,8 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import com.google.common.io.BaseEncoding;
+import com.google.common.primitives.Longs;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Exclusions;
@@ -204,13 +206,19 @@ public final class FeedPlanner {
                             .toList());
         }
         RangeSet<Long> releasedTime = NamedPart.getUndeliveredTime(state, named, nowS);
-        FeedIntent intent =
-                new FeedEditor(state).releaseNamedTime(named, nowS).getState().getIntent();
+        List<Reservation> coveredParts = state.listBooked(named.getLegId()).stream()
+                .filter(other -> isCovered(other, released, releasedTime))
+                .toList();
+        FeedIntent intent = new FeedEditor(state)
+                .releaseNamedTime(named, coveredParts, nowS)
+                .getState()
+                .getIntent();
         List<Reservation> remainders = new ArrayList<>();
         List<Reservation> releases = new ArrayList<>();
         for (Reservation booked : state.listBooked(named.getLegId())) {
-            if (!releasedTime.intersects(Reservations.getInterval(booked))
-                    && !booked.getRequestId().equals(named.getRequestId())) {
+            if (coveredParts.contains(booked)
+                    || (!releasedTime.intersects(Reservations.getInterval(booked))
+                            && !booked.getRequestId().equals(named.getRequestId()))) {
                 continue;
             }
             // The customer's replacement of another part may have taken over time of the extension's own reservation.
@@ -235,6 +243,16 @@ public final class FeedPlanner {
         return new Plan(intent.toBuilder().clearSegments().build(), remainders, releases);
     }
 
+    /** Returns whether {@code other} is further extra time that {@code released} only overlaps, rather than a reservation that carries it. */
+    private boolean isCovered(Reservation other, NamedPart released, RangeSet<Long> releasedTime) {
+        RangeSet<Long> overlap = releasedTime.subRangeSet(Reservations.getInterval(other));
+        return !overlap.isEmpty()
+                && !other.equals(released.present())
+                && Reservations.isUnreleased(released.present())
+                && Reservations.getInterval(released.present()).encloses(overlap.span())
+                && NamedPart.getOwnTime(state.getIntent(), other, nowS).encloses(overlap.span());
+    }
+
     /** {@code index} counts the remainders of one reservation. Only the first replaces it. */
     private Reservation createRemainder(Part part, int index, boolean isSplit, Reservation named, FeedIntent intent) {
         Reservation old = Objects.requireNonNull(part.old);
@@ -242,9 +260,8 @@ public final class FeedPlanner {
                 .setIntent(ReducedIntents.reduceIntent(intent, old.getLegId()))
                 .setRemainder(true)
                 .setMayShareLinks(old.getMayShareLinks());
-        if (isSplit) {
-            remainder.setBranch(old.getBranch() + Math.min(index, 1));
-        }
+        String half = isSplit ? Integer.toString(index) : "";
+        remainder.setBranch(old.getBranch() + half);
         if (index > 0) {
             remainder.getRequestBuilder().clearReplaces();
             remainder.getEffectiveRequestBuilder().clearReplaces();
@@ -253,7 +270,7 @@ public final class FeedPlanner {
             findChainToJoin(part, old.getLegId(), intent)
                     .ifPresent(other -> remainder
                             .setOriginalRequestId(Reservations.getOriginalId(other))
-                            .setBranch(other.getBranch() + '1'));
+                            .setBranch(other.getBranch() + createBranchName(named) + half));
         }
         ReservationRequest.Builder terms = remainder.getEffectiveRequestBuilder();
         FeedTerms.applyToPlanned(terms, state.feed(), old.getLegId(), old);
@@ -262,6 +279,13 @@ public final class FeedPlanner {
             terms.setMaxPriceMicros(old.getTotalMicros()).setImplicitPriceLimit(true);
         }
         return remainder.build();
+    }
+
+    /** Several remainders can join one chain, and the ID of each must resolve to it alone. */
+    private static String createBranchName(Reservation released) {
+        return 'j'
+                + BaseEncoding.base64Url()
+                        .encode(Longs.toByteArray(LegSegments.computeHash(released.getRequestId())), 0, 3);
     }
 
     /**

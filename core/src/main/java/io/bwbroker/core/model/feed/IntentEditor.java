@@ -12,6 +12,7 @@ import io.bwbroker.proto.FeedSegment;
 import io.bwbroker.proto.FeedSegmentList;
 import io.bwbroker.proto.Reservation;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -106,9 +107,12 @@ public final class IntentEditor {
         LegSegments leg = getLeg(legId);
         Range<Long> oldRun = leg.findRun(Reservations.getInterval(old));
         boolean keepsExtraTime = Reservations.isExtraTime(replacement) || replacement.getEndS() <= old.getEndS();
-        // A replacement that continues the chain of old has named other extra time, which old also carries.
-        List<FeedSegment> replacedExtraTime =
-                replacement.getOriginalRequestId().isEmpty() ? LegSegments.listExtraTime(intent, old) : List.of();
+        // The replacement may have named other extra time, which old also carries. If it is extra time, it overwrites
+        // the named one.
+        List<FeedSegment> replacedExtraTime = Reservations.isExtraTime(replacement)
+                        || !replacement.getOriginalRequestId().isEmpty()
+                ? List.of()
+                : LegSegments.listExtraTime(intent, old);
         List<FeedSegment> keptExtraTime = leg
                 .listWithin(createRange(
                         Math.max(old.getStartS(), replacement.getStartS()),
@@ -139,22 +143,22 @@ public final class IntentEditor {
         }
     }
 
-    /** {@code old} has covered {@code time} of {@code other}, and gives it up. That time belongs to {@code other} again. */
-    void uncoverTime(Reservation old, Reservation other, Range<Long> time) {
-        LegSegments leg = getLeg(old.getLegId());
-        FeedSegment stored = Reservations.findExtraTime(other);
-        FeedSegment extraTime = stored == null ? null : LegSegments.shiftSegment(stored, intent.getShiftS());
+    /** The segments with {@code ownerIds} have covered {@code time} of {@code other}, and give it up. It belongs to {@code other} again. */
+    void uncoverTime(Set<String> ownerIds, Reservation other, Range<Long> time) {
+        LegSegments leg = getLeg(other.getLegId());
+        Range<Long> ownTime = NamedPart.getOwnTime(intent, other, time.lowerEndpoint());
         for (FeedSegment covered : leg.listWithin(time)) {
-            if (!covered.hasRequestIdHash() && covered.getRequestId().equals(Reservations.getSegmentId(old))) {
+            if (!covered.hasRequestIdHash() && ownerIds.contains(covered.getRequestId())) {
                 leg.putSegment(
                         LegSegments.addValues(createSegment(covered.getStartS(), covered.getEndS()), intent, other));
-                if (extraTime != null) {
-                    Range<Long> ownTime = createRange(
-                            Math.max(covered.getStartS(), extraTime.getStartS()),
-                            Math.min(covered.getEndS(), extraTime.getEndS()));
-                    leg.putSegment(LegSegments.addValues(LegSegments.moveSegment(extraTime, ownTime), intent, other));
-                }
-                putLeg(old.getLegId(), leg);
+                FeedSegment extraTime = createSegment(
+                                Math.max(covered.getStartS(), ownTime.lowerEndpoint()),
+                                Math.min(covered.getEndS(), ownTime.upperEndpoint()))
+                        .toBuilder()
+                        .setRequestId(Reservations.getSegmentId(other))
+                        .build();
+                leg.putSegment(LegSegments.addValues(extraTime, intent, other));
+                putLeg(other.getLegId(), leg);
             }
         }
     }

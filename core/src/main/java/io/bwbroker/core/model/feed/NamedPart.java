@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.bwbroker.proto.FeedIntentOrBuilder;
 import io.bwbroker.proto.FeedSegment;
 import io.bwbroker.proto.Reservation;
 import java.util.Comparator;
@@ -77,6 +78,17 @@ public record NamedPart(Reservation named, Reservation present, long startS, lon
         return TreeRangeSet.create(
                         Lists.transform(LegSegments.listExtraTime(feed.getIntent(), named), LegSegments::getTime))
                 .subRangeSet(Range.atLeast(nowS));
+    }
+
+    /** Returns the time from {@code nowS} that {@code booked} carries of the extra time for which it was bought. It may be empty. */
+    static Range<Long> getOwnTime(FeedIntentOrBuilder intent, Reservation booked, long nowS) {
+        FeedSegment stored = Reservations.findExtraTime(booked);
+        FeedSegment extraTime = stored == null
+                ? FeedSegment.getDefaultInstance()
+                : LegSegments.shiftSegment(stored, intent.getShiftS());
+        return LegSegments.createRange(
+                Math.max(nowS, Math.max(booked.getStartS(), extraTime.getStartS())),
+                Math.min(booked.getEndS(), extraTime.getEndS()));
     }
 
     /** Returns the time from {@code nowS} that the leg asks for, and that only {@code booked} carries. */
