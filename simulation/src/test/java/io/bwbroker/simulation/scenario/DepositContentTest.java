@@ -204,6 +204,26 @@ class DepositContentTest {
         scenario.finish();
     }
 
+    /** The origin loses its data after the reroute's commit, and before its event {@code RESTORED}. */
+    @Test
+    void rerouteThatARecoveryConfirmsRestoresItsFeed() {
+        Snapshot backup = scenario.createSnapshot("d0");
+        String linkId = deposits.reserve("feed", createRequest("z", 1_000).setReroutePercent(1_000))
+                .getValue()
+                .getPath(0);
+        scenario.dropSignals(linkId.equals("a") ? "b" : "a", "d0", Signal.Type.COMMITTED);
+        declareOutage(linkId);
+        scenario.stop("d0");
+        scenario.deliverAllSignals();
+
+        deposits.restoreDomain("d0", backup);
+        scenario.runForMs(10_000);
+
+        assertThat(listEvents())
+                .filteredOn(event -> event.startsWith("IMPAIRED") || event.startsWith("RESTORED"))
+                .containsExactly("IMPAIRED feed outage a", "RESTORED feed reroute a");
+    }
+
     /** The first recovery leaves the event of the lasting outage to the link's owner. */
     @Test
     void laterRecoveryDoesNotRepeatTheEventOfAnEndedOutage() {

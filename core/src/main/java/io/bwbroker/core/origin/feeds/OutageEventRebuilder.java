@@ -8,6 +8,7 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.DepositedRow;
+import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.OutageEvents;
@@ -56,7 +57,25 @@ public record OutageEventRebuilder(LeaderLog log) {
     public void addEvents(LogRecord.Builder record) {
         for (Reservation row :
                 Iterables.concat(record.getRelatedReservationsList(), List.of(record.getReservation()))) {
-            addDueEvents(row, getRow(row.getCustomer(), row.getRequestId()).toBuilder(), record);
+            DepositedRow deposited = getRow(row.getCustomer(), row.getRequestId());
+            if (addDueEvents(row, deposited.toBuilder(), record)) {
+                reportOutageIfUnrestored(
+                        row, deposited.getOutageEvents().getEventsList().getLast(), record);
+            }
+        }
+    }
+
+    /** If no deposit has the events of the replacement of {@code replaced}, its confirmation must follow {@code lastEvent} with {@code RESTORED}. */
+    private void reportOutageIfUnrestored(Reservation replaced, Event lastEvent, LogRecord.Builder record) {
+        if (record.hasFeed()
+                && !isRestoration(lastEvent)
+                && !replaced.getReplacedBy().isEmpty()
+                && getRow(replaced.getCustomer(), replaced.getReplacedBy()).getDepositId() == 0) {
+            record.getFeedBuilder()
+                    .getFeedBuilder()
+                    .setReportedOutage(Disruption.newBuilder()
+                            .setDomain(lastEvent.getDomain())
+                            .setLink(lastEvent.getLink()));
         }
     }
 
