@@ -90,7 +90,7 @@ It has fixed estimates for the background jobs. Four other orders of the queue g
 From a fresh clone on 2 cores, which other work also used, `./bwbroker demo` passed in 189 s with its build. `scripts/test-quick` then passed in 497 s with 953 CPU-seconds, before the following change.
 
 Its critical path is the compilation of `core`, the tests of `core`, the compilation of `simulation` and its tests. These ran on 8 threads, since more contend for the profile counters, and jqwik's properties followed on one.
-They now run with C1 only, in one JVM for every four cores. From an unbuilt tree that needs 1,001 CPU-seconds, against 1,086 before. At a load of 87 to 118 the four steps took 24, 42, 7 and 138 s.
+They now run with C1 only, in one JVM for every four cores. From an unbuilt tree that needs 1,001 CPU-seconds, against 1,086 before. At a load of 87 to 118 the four steps took 24, 42, 7 and 138 s. On 2 shared cores it passes in 566 s with 933 CPU-seconds.
 
 ## Wrong guesses
 
