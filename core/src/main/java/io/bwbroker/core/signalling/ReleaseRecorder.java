@@ -1,5 +1,6 @@
 package io.bwbroker.core.signalling;
 
+import io.bwbroker.core.model.codec.RecordCodec;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
@@ -153,7 +154,9 @@ record ReleaseRecorder(
 
     /** Appends {@code record}, which stores {@code released}, and deposits that if it is isolated. */
     private PendingEntry appendRelease(LocalAttempt local, AttemptRecord released, LogRecord.Builder record) {
-        return isIsolated(local, released) ? appendWithDeposit(released, record) : log.append(record);
+        return isIsolated(local, released)
+                ? appendWithDeposit(released, record)
+                : log.append(RecordCodec.encodeRelease(record.build()));
     }
 
     private PendingEntry appendWithDeposit(AttemptRecord released, LogRecord.Builder record) {

@@ -1,5 +1,6 @@
 package io.bwbroker.core.state;
 
+import com.google.protobuf.MessageLite;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.LedgerChange;
@@ -49,7 +50,8 @@ public final class EventTable {
         return header.getDomainEventSeq();
     }
 
-    void addFreedEvent(Allocation allocation, StateHeader.Builder header, Transaction transaction) {
+    /** {@code details} is an {@link Event} with only the allocation. */
+    void addFreedEvent(MessageLite details, StateHeader.Builder header, Transaction transaction) {
         long seq = advanceDomainFeed(header, transaction);
         if (seq != 0) {
             transaction.addLedgerChange(new LedgerChange.Published(
@@ -57,7 +59,7 @@ public final class EventTable {
                     seq,
                     Event.Type.FREED,
                     transaction.getTimeMs(),
-                    Event.newBuilder().setAllocation(allocation).build()));
+                    details));
         }
     }
 

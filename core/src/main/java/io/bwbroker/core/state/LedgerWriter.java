@@ -1,5 +1,7 @@
 package io.bwbroker.core.state;
 
+import java.util.Objects;
+import io.bwbroker.core.model.codec.EncodedRelease;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.codec.RecordCodec;
@@ -40,11 +42,10 @@ record LedgerWriter(StateHeader.Builder header, RecentAttemptRecords recentAttem
         recentAttemptRecords.addCommit(logged, commitRecord, transaction);
     }
 
-    void appendCredit(ReleaseRecord release, Transaction transaction) {
-        LedgerEntry credit = release.getCredit();
-        recentAttemptRecords.addCredit(release.getAttemptRecord(), transaction);
-        header.setCreditCount(checkNextSeq("credit", credit.getSeq(), header.getCreditCount()));
-        transaction.insert(Table.CREDIT.createKey(credit.getSeq()), credit);
+    void appendCredit(EncodedRelease release, Transaction transaction) {
+        recentAttemptRecords.addCredit(release.attemptRecord(), transaction);
+        header.setCreditCount(checkNextSeq("credit", release.creditSeq(), header.getCreditCount()));
+        transaction.insert(Table.CREDIT.createKey(release.creditSeq()), Objects.requireNonNull(release.credit()));
     }
 
     void appendAdjustments(AdjustmentRecord record, Transaction transaction) {

@@ -1,5 +1,8 @@
 package io.bwbroker.core.state;
 
+import com.google.protobuf.MessageLite;
+import io.bwbroker.core.model.codec.EncodedMessage;
+import io.bwbroker.core.model.codec.EncodedAttemptRecord;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.ledger.Projections;
@@ -31,16 +34,20 @@ public final class RecentAttemptRecords {
 
     /** Has either an attempt record or the records of a commit. */
     private record Entry(
-            long holdSeq, @Nullable AttemptRecord attemptRecord, ByteString holdRecord, ByteString commitRecord) {
+            long holdSeq, @Nullable MessageLite attemptRecord, ByteString holdRecord, ByteString commitRecord) {
         static final Entry EMPTY = new Entry(AttemptRecord.getDefaultInstance());
 
         Entry(AttemptRecord attemptRecord) {
             this(attemptRecord.getHold().getDecision().getSeq(), attemptRecord, ByteString.EMPTY, ByteString.EMPTY);
         }
 
+        Entry(EncodedAttemptRecord attemptRecord) {
+            this(attemptRecord.getHoldSeq(), attemptRecord.getRow(), ByteString.EMPTY, ByteString.EMPTY);
+        }
+
         RecentAttemptRecord.Builder toRecentAttemptRecord() {
             return attemptRecord != null
-                    ? RecentAttemptRecord.newBuilder().setAttemptRecord(attemptRecord)
+                    ? RecentAttemptRecord.newBuilder().setAttemptRecord((AttemptRecord) EncodedMessage.decode(attemptRecord))
                     : RecentAttemptRecord.newBuilder().setHoldRecord(holdRecord).setCommitRecord(commitRecord);
         }
     }
@@ -135,17 +142,17 @@ public final class RecentAttemptRecords {
         addEntry(logged.getDownstreamDomain(), Kind.OUTBOUND_VALUE, entry, transaction);
     }
 
-    void addRelease(AttemptRecord attemptRecord, Transaction transaction) {
+    void addRelease(EncodedAttemptRecord attemptRecord, Transaction transaction) {
         addEntry(
-                attemptRecord.getHold().getUpstreamDomain(),
+                attemptRecord.getUpstreamDomain(),
                 Kind.RELEASED_VALUE,
                 new Entry(attemptRecord),
                 transaction);
     }
 
-    void addCredit(AttemptRecord attemptRecord, Transaction transaction) {
+    void addCredit(EncodedAttemptRecord attemptRecord, Transaction transaction) {
         addEntry(
-                attemptRecord.getHold().getDownstreamDomain(),
+                attemptRecord.getDownstreamDomain(),
                 Kind.CREDITED_VALUE,
                 new Entry(attemptRecord),
                 transaction);

@@ -1,5 +1,9 @@
 package io.bwbroker.core.state;
 
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.core.model.codec.EncodedRelease;
+import io.bwbroker.core.model.codec.EncodedMessage;
+import io.bwbroker.core.model.codec.EncodedAttemptRecord;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import io.bwbroker.core.config.ConfigEditor;
@@ -71,6 +75,12 @@ record RecordApplier(
             openReservations.addRequest(request, transaction);
         } else if (record instanceof LoggedRecord.Completion completion) {
             applyCompletion(completion.reservationKey(), transaction);
+        } else if (record instanceof LoggedRecord.Release release) {
+            applyRelease(release.rows(), release.freesAllocation(), transaction);
+            if (release.extension() != LogRecord.getDefaultInstance()) {
+                applyMessage(release.extension(), transaction);
+                return;
+            }
         } else {
             applyMessage(record.toLogRecord(), transaction);
             return;
@@ -89,9 +99,9 @@ record RecordApplier(
             case COMMIT -> applyCommit(LoggedCommit.fromMessage(record.getCommit()), transaction);
             case ABORT_HOLD -> applyAbort(record.getAbortHold(), transaction);
             case DECISION -> applyDecision(record.getDecision(), transaction);
-            case RELEASE -> applyRelease(record.getRelease(), transaction);
+            case RELEASE -> applyRelease(record.getRelease(), /* freesAllocation= */ true, transaction);
             case FREED_ATTEMPT_RECORD -> applyFreedAttemptRecord(record.getFreedAttemptRecord(), transaction);
-            case CREDIT -> applyCredit(record.getCredit(), transaction);
+            case CREDIT -> applyRelease(record.getCredit(), /* freesAllocation= */ false, transaction);
             case ADJUSTMENT -> applyAdjustment(record.getAdjustment(), transaction);
             case LATE_RECEIPTS -> applyLateReceipts(record.getLateReceipts(), transaction);
             case UPDATED_ATTEMPT_RECORD -> applyUpdatedAttemptRecord(record.getUpdatedAttemptRecord(), transaction);
@@ -243,9 +253,9 @@ record RecordApplier(
                     logged, LoggedCommit.fromMessage(importRecord.getCommit()).getRecord(), transaction);
         }
         if (importRecord.hasRelease()) {
-            applyRelease(importRecord.getRelease(), transaction);
+            applyRelease(importRecord.getRelease(), /* freesAllocation= */ true, transaction);
         } else if (importRecord.hasCredit()) {
-            applyCredit(importRecord.getCredit(), transaction);
+            applyRelease(importRecord.getCredit(), /* freesAllocation= */ false, transaction);
         }
     }
 
@@ -263,38 +273,59 @@ record RecordApplier(
         }
     }
 
-    private void applyRelease(ReleaseRecord release, Transaction transaction) {
-        Hold hold = release.getAttemptRecord().getHold();
-        loads.overlaps.onAllocationFreed(hold.getDecision().getSeq(), /* released= */ true, transaction);
-        if (!release.getAttemptRecord().getAllocationFreed()) {
-            freeAllocation(hold, transaction);
+    /** {@code release} is empty in the extension of a {@link LoggedRecord.Release}. */
+    private void applyRelease(ReleaseRecord release, boolean freesAllocation, Transaction transaction) {
+        if (release.hasAttemptRecord()) {
+            applyRelease(EncodedRelease.fromMessage(release), freesAllocation, transaction);
         }
-        recentAttemptRecords.addRelease(release.getAttemptRecord(), transaction);
-        if (release.hasCredit()) {
-            appendCredit(release, transaction);
+    }
+
+    /** Without {@code freesAllocation}, {@code release} has the credit that was pending. */
+    private void applyRelease(EncodedRelease release, boolean freesAllocation, Transaction transaction) {
+        EncodedAttemptRecord released = release.attemptRecord();
+        long holdSeq = released.getHoldSeq();
+        if (freesAllocation) {
+            loads.overlaps.onAllocationFreed(holdSeq, /* released= */ true, transaction);
+            if (!released.isAllocationFreed()) {
+                freeAllocation(released, transaction);
+            }
+            recentAttemptRecords.addRelease(released, transaction);
+        }
+        if (release.credit() == null) {
+            transaction.insert(Table.PENDING_CREDIT.createKey(holdSeq), released.getHold());
         } else {
-            transaction.insert(Table.PENDING_CREDIT.createKey(hold.getDecision().getSeq()), hold);
+            ledger.appendCredit(release, transaction);
+            if (ReleaseStatuses.isPresumed(released)) {
+                transaction.insert(Table.PRESUMED_RELEASE.createKey(holdSeq), released.getHold());
+            }
         }
-        putAttemptRecord(release.getAttemptRecord(), transaction);
+        if (!freesAllocation) {
+            transaction.delete(Table.PENDING_CREDIT.createKey(holdSeq));
+        }
+        // The origin reads the credit again, for its reservation.
+        boolean isFinal = release.credit() != null && !released.getUpstreamDomain().isEmpty();
+        putAttemptRecord(released, isFinal, transaction);
     }
 
-    private void applyFreedAttemptRecord(AttemptRecord attemptRecord, Transaction transaction) {
-        loads.overlaps.onAllocationFreed(
-                attemptRecord.getHold().getDecision().getSeq(), /* released= */ false, transaction);
-        freeAllocation(attemptRecord.getHold(), transaction);
-        putAttemptRecord(attemptRecord, transaction);
+    private void applyFreedAttemptRecord(AttemptRecord message, Transaction transaction) {
+        EncodedAttemptRecord freed = EncodedAttemptRecord.fromMessage(message);
+        loads.overlaps.onAllocationFreed(freed.getHoldSeq(), /* released= */ false, transaction);
+        freeAllocation(freed, transaction);
+        putAttemptRecord(freed, /* isFinal= */ false, transaction);
     }
 
-    private void freeAllocation(Hold hold, Transaction transaction) {
-        loads.changeAllocation(hold.getAllocation(), Transition.RELEASE, transaction);
-
-        if (header.getDelayedHoldSeq() == hold.getDecision().getSeq()) {
+    private void freeAllocation(EncodedAttemptRecord freed, Transaction transaction) {
+        Allocation allocation = (Allocation) EncodedMessage.decode(freed.getAllocation());
+        loads.changeAllocation(allocation, Transition.RELEASE, transaction);
+        if (header.getDelayedHoldSeq() == freed.getHoldSeq()) {
             header.clearDelayedHoldSeq();
         } else {
-            events.addFreedEvent(hold.getAllocation(), header, transaction);
+            events.addFreedEvent(
+                    freed.getAllocation().wrapInParent(Event.getDefaultInstance(), Event.ALLOCATION_FIELD_NUMBER),
+                    header,
+                    transaction);
         }
-        transaction.addLedgerChange(new LedgerChange.Freed(
-                hold.getDecision().getSeq(), hold.getAllocation().getEndS()));
+        transaction.addLedgerChange(new LedgerChange.Freed(freed.getHoldSeq(), allocation.getEndS()));
     }
 
     private void applyDelayedEvent(DelayedEvent event, Transaction transaction) {
@@ -303,57 +334,46 @@ record RecordApplier(
         transaction.put(key, event);
         if (event.getPublished()) {
             transaction.delete(key);
-            events.addFreedEvent(event.getAllocation(), header, transaction);
+            events.addFreedEvent(Event.newBuilder().setAllocation(event.getAllocation()).build(), header, transaction);
         } else {
             header.setDelayedHoldSeq(event.getHoldSeq());
         }
     }
 
-    private void applyLateReceipts(AttemptRecord attemptRecord, Transaction transaction) {
-        recentAttemptRecords.addRelease(attemptRecord, transaction);
-        putAttemptRecord(attemptRecord, transaction);
+    private void applyLateReceipts(AttemptRecord message, Transaction transaction) {
+        EncodedAttemptRecord updated = EncodedAttemptRecord.fromMessage(message);
+        recentAttemptRecords.addRelease(updated, transaction);
+        putAttemptRecord(updated, /* isFinal= */ false, transaction);
     }
 
-    private void applyUpdatedAttemptRecord(AttemptRecord attemptRecord, Transaction transaction) {
-        Hold hold = attemptRecord.getHold();
-        if (attemptRecord.hasReleasedAtS()) {
-            transaction.delete(
-                    Table.PRESUMED_RELEASE.createKey(hold.getDecision().getSeq()));
-            recentAttemptRecords.addCredit(attemptRecord, transaction);
+    private void applyUpdatedAttemptRecord(AttemptRecord message, Transaction transaction) {
+        EncodedAttemptRecord updated = EncodedAttemptRecord.fromMessage(message);
+        if (message.hasReleasedAtS()) {
+            transaction.delete(Table.PRESUMED_RELEASE.createKey(updated.getHoldSeq()));
+            recentAttemptRecords.addCredit(updated, transaction);
         }
-        putAttemptRecord(attemptRecord, transaction);
-    }
-
-    private void applyCredit(ReleaseRecord release, Transaction transaction) {
-        Hold hold = release.getAttemptRecord().getHold();
-        appendCredit(release, transaction);
-        transaction.delete(Table.PENDING_CREDIT.createKey(hold.getDecision().getSeq()));
-        putAttemptRecord(release.getAttemptRecord(), transaction);
-    }
-
-    private void appendCredit(ReleaseRecord release, Transaction transaction) {
-        Hold hold = release.getAttemptRecord().getHold();
-        ledger.appendCredit(release, transaction);
-        if (ReleaseStatuses.isPresumed(release.getAttemptRecord())) {
-            transaction.insert(
-                    Table.PRESUMED_RELEASE.createKey(hold.getDecision().getSeq()), hold);
-        }
+        putAttemptRecord(updated, /* isFinal= */ false, transaction);
     }
 
     private void applyAdjustment(AdjustmentRecord record, Transaction transaction) {
-        Hold hold = record.getAttemptRecord().getHold();
+        EncodedAttemptRecord adjusted = EncodedAttemptRecord.fromMessage(record.getAttemptRecord());
         ledger.appendAdjustments(record, transaction);
-        if (ReleaseStatuses.isPresumed(record.getAttemptRecord())) {
-            transaction.put(Table.PRESUMED_RELEASE.createKey(hold.getDecision().getSeq()), hold);
+        if (ReleaseStatuses.isPresumed(adjusted)) {
+            transaction.put(Table.PRESUMED_RELEASE.createKey(adjusted.getHoldSeq()), adjusted.getHold());
         }
-        putAttemptRecord(record.getAttemptRecord(), transaction);
+        putAttemptRecord(adjusted, /* isFinal= */ true, transaction);
     }
 
-    private void putAttemptRecord(AttemptRecord changed, Transaction transaction) {
-        Hold hold = changed.getHold();
-        transaction.put(Table.ATTEMPT_RECORD.createKey(hold.getAttempt()), changed);
-        BytesValue change = BorderIndex.createChange(header.getDecisionCount(), hold);
-        for (String neighbourId : List.of(hold.getUpstreamDomain(), hold.getDownstreamDomain())) {
+    /** {@code isFinal} means that the leader is not expected to read {@code changed} again. */
+    private void putAttemptRecord(EncodedAttemptRecord changed, boolean isFinal, Transaction transaction) {
+        ByteString key = Table.ATTEMPT_RECORD.createKey(changed.getAttempt());
+        if (isFinal) {
+            transaction.putFinal(key, changed.getRow());
+        } else {
+            transaction.put(key, changed.getRow());
+        }
+        BytesValue change = BorderIndex.createChange(header.getDecisionCount(), key, changed.getAttempt());
+        for (String neighbourId : List.of(changed.getUpstreamDomain(), changed.getDownstreamDomain())) {
             if (!neighbourId.isEmpty()) {
                 transaction.putFinal(BorderIndex.createChangeKey(neighbourId, change.getValue()), change);
             }

@@ -47,6 +47,22 @@ public final class EncodedMessage extends AbstractMessageLite {
     }
 
     @Override
+    public byte[] toByteArray() {
+        return bytes.clone();
+    }
+
+    /** Returns a message of the type of {@code parent} whose only field, with {@code fieldNumber}, is this one. */
+    public EncodedMessage wrapInParent(MessageLite parent, int fieldNumber) {
+        byte[] wrapped = new byte[CodedOutputStream.computeByteArraySize(fieldNumber, bytes)];
+        try {
+            CodedOutputStream.newInstance(wrapped).writeByteArray(fieldNumber, bytes);
+        } catch (IOException e) {
+            throw new IllegalStateException("cannot write fieldNumber=" + fieldNumber, e);
+        }
+        return new EncodedMessage(parent, wrapped, null);
+    }
+
+    @Override
     public void writeTo(CodedOutputStream output) throws IOException {
         output.writeRawBytes(bytes);
     }

@@ -6,7 +6,7 @@ import io.bwbroker.proto.Reservation;
 
 /** A log record and its bytes. Those of a plain setup are plain objects, which build a message only on request. */
 public sealed interface LoggedRecord
-        permits LoggedHold, LoggedCommit, LoggedRecord.Request, LoggedRecord.Completion, LoggedRecord.Message {
+        permits LoggedHold, LoggedCommit, LoggedRecord.Request, LoggedRecord.Completion, LoggedRecord.Release, LoggedRecord.Message {
     /** Returns the bytes in the log, which {@link RecordCodec} decodes. */
     ByteString getRecord();
 
@@ -28,6 +28,19 @@ public sealed interface LoggedRecord
         @Override
         public LogRecord toLogRecord() {
             return LogRecord.newBuilder().setCompleteReservation(reservationKey).build();
+        }
+    }
+
+    /**
+     * A record in protobuf with {@code LogRecord.release} if {@code freesAllocation}, and otherwise with {@code LogRecord.credit}.
+     *
+     * @param extension the record with that field empty, or the default instance if it has no other field
+     */
+    record Release(boolean freesAllocation, EncodedRelease rows, LogRecord extension, ByteString getRecord)
+            implements LoggedRecord {
+        @Override
+        public LogRecord toLogRecord() {
+            return RecordCodec.parseMessage(LogRecord.parser(), getRecord);
         }
     }
 

@@ -1,5 +1,8 @@
 package io.bwbroker.core.model.codec;
 
+import org.jspecify.annotations.Nullable;
+import io.bwbroker.proto.ReleaseRecord;
+import com.google.protobuf.WireFormat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -26,7 +29,7 @@ import java.util.Objects;
 /** Encodes and decodes log records of every format version. sbe/flat.xml has the flat layouts. Any thread may call it. */
 public final class RecordCodec {
     /** Format version 1 logged a neighbour's unknown fields, nested as deeply as a signal allows. */
-    private static final int MAX_NESTING = 128;
+    static final int MAX_NESTING = 128;
 
     private static final int HEADER_BYTES = MessageHeaderEncoder.ENCODED_LENGTH;
 
@@ -40,7 +43,8 @@ public final class RecordCodec {
     /** As {@link #decodeRecord}, but builds no message for a flat record. */
     public static LoggedRecord decodeLoggedRecord(ByteString record) {
         if (record.isEmpty() || record.byteAt(0) != MessageHeaderDecoder.SCHEMA_ID) {
-            return new LoggedRecord.Message(parseMessage(LogRecord.parser(), record), record);
+            LoggedRecord release = startsWithRelease(record) ? readRelease(record.toByteArray(), null) : null;
+            return release != null ? release : new LoggedRecord.Message(parseMessage(LogRecord.parser(), record), record);
         }
         FlatBuffer buffer = new FlatBuffer(record.toByteArray());
         MessageHeaderDecoder header = new MessageHeaderDecoder().wrap(buffer, 0);
@@ -81,6 +85,43 @@ public final class RecordCodec {
 
     public static ByteString encodeRecord(LogRecord record) {
         return record.toByteString();
+    }
+
+    /** Encodes a record with {@code release} or {@code credit}. */
+    public static LoggedRecord encodeRelease(LogRecord record) {
+        byte[] bytes = record.toByteArray();
+        LoggedRecord release = readRelease(bytes, record);
+        return release != null ? release : new LoggedRecord.Message(record, UnsafeByteOperations.unsafeWrap(bytes));
+    }
+
+    /** Generated code writes fields in ascending order, and these two precede all that may accompany them. */
+    private static boolean startsWithRelease(ByteString record) {
+        int number = record.isEmpty() ? 0 : WireFormat.getTagFieldNumber(record.byteAt(0));
+        return number == LogRecord.RELEASE_FIELD_NUMBER || number == LogRecord.CREDIT_FIELD_NUMBER;
+    }
+
+    /** Returns null for an attempt that crosses no border, whose deposit needs the whole message. {@code message} is null unless it is known. */
+    private static @Nullable LoggedRecord readRelease(byte[] bytes, @Nullable LogRecord message) {
+        FieldReader fields = new FieldReader(bytes);
+        boolean freesAllocation = fields.readField() == LogRecord.RELEASE_FIELD_NUMBER;
+        EncodedRelease rows = EncodedRelease.read(
+                fields.openMessage(),
+                message == null ? null : freesAllocation ? message.getRelease() : message.getCredit());
+        if (rows.attemptRecord().getUpstreamDomain().isEmpty()
+                && rows.attemptRecord().getDownstreamDomain().isEmpty()) {
+            return null;
+        }
+        ByteString record = UnsafeByteOperations.unsafeWrap(bytes);
+        LogRecord extension = LogRecord.getDefaultInstance();
+        if (fields.getEndOffset() < bytes.length) {
+            LogRecord.Builder other = (message != null
+                            ? message
+                            : parseMessage(LogRecord.parser(), record.substring(fields.getEndOffset())))
+                    .toBuilder();
+            ReleaseRecord empty = ReleaseRecord.getDefaultInstance();
+            extension = (freesAllocation ? other.setRelease(empty) : other.setCredit(empty)).build();
+        }
+        return new LoggedRecord.Release(freesAllocation, rows, extension, record);
     }
 
     /** The parameters are as the getters of {@link LoggedHold} describe. */

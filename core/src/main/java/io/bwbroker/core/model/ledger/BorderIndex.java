@@ -1,5 +1,7 @@
 package io.bwbroker.core.model.ledger;
 
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.Immutable;
 import com.google.protobuf.ByteString;
@@ -40,16 +42,16 @@ public record BorderIndex(KeyValueView view, String neighbourId) {
     @Immutable
     public record Cursor(long anchorSeq, ByteString key) {}
 
-    /** Returns the row of {@link Table#BORDER_CHANGE} for a change of the record of {@code hold} that follows {@code decisionCount} decisions. */
-    public static BytesValue createChange(long decisionCount, Hold hold) {
-        ByteString key = Table.ATTEMPT_RECORD.createKey(hold.getAttempt());
-        return BytesValue.of(ByteString.copyFrom(Longs.toByteArray(decisionCount))
-                .concat(key.substring(0, key.size() - hold.getAttempt().size())));
+    /** Returns the row of {@link Table#BORDER_CHANGE} for a change that follows {@code decisionCount} decisions. {@code recordKey} ends with {@code attempt}. */
+    public static BytesValue createChange(long decisionCount, ByteString recordKey, ByteString attempt) {
+        int prefixLength = recordKey.size() - attempt.size();
+        ByteBuffer change = ByteBuffer.allocate(Long.BYTES + prefixLength).putLong(decisionCount);
+        recordKey.substring(0, prefixLength).copyTo(change);
+        return BytesValue.of(UnsafeByteOperations.unsafeWrap(change.array()));
     }
 
     public static ByteString createChangeKey(String neighbourId, ByteString change) {
-        return Table.BORDER_CHANGE.createKey(
-                ByteString.copyFromUtf8(neighbourId + '\0').concat(change));
+        return StoreKeys.createNeighbourKey(Table.BORDER_CHANGE, neighbourId, change);
     }
 
     static int hashBorders(LoggedHold hold) {

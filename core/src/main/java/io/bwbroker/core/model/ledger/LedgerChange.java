@@ -1,5 +1,6 @@
 package io.bwbroker.core.model.ledger;
 
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.proto.Event;
@@ -25,6 +26,6 @@ public sealed interface LedgerChange {
 
     record Freed(long holdSeq, long endS) implements LedgerChange {}
 
-    /** An event other than {@code ALLOCATED}. {@code details} has its remaining fields. */
-    record Published(String feed, long seq, Event.Type type, long timeMs, Event details) implements LedgerChange {}
+    /** An event other than {@code ALLOCATED}. {@code details} is an {@link Event} with its remaining fields. */
+    record Published(String feed, long seq, Event.Type type, long timeMs, MessageLite details) implements LedgerChange {}
 }

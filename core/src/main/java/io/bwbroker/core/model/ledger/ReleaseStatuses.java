@@ -7,6 +7,7 @@ import static io.bwbroker.proto.ReleaseStatus.PRESUMED;
 import static io.bwbroker.proto.ReleaseStatus.SETTLED;
 import static io.bwbroker.proto.ReleaseStatus.UNRELEASED;
 
+import io.bwbroker.core.model.codec.EncodedAttemptRecord;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.AttemptRecordOrBuilder;
 import io.bwbroker.proto.ReleaseStatus;
@@ -42,6 +43,12 @@ public final class ReleaseStatuses {
 
     public static boolean isPresumed(AttemptRecordOrBuilder record) {
         return getStatus(record) == PRESUMED;
+    }
+
+    public static boolean isPresumed(EncodedAttemptRecord record) {
+        return record.getReleaseStatus() == UNRELEASED
+                ? isPresumed(record.toMessage())
+                : record.getReleaseStatus() == PRESUMED;
     }
 
     /** Begins the release at {@code releasedAtS}. {@code deferred} means that the origin has not asked for it. */

@@ -206,8 +206,18 @@ public final class StoreKeys {
 
     /** {@code chunkId} must not be negative. */
     public static ByteString createDepositKey(String neighbourId, long chunkId) {
-        return Table.DEPOSIT_CHUNK.createKey(
-                ByteString.copyFromUtf8(neighbourId + '\0').concat(ByteString.copyFrom(Longs.toByteArray(chunkId))));
+        return createNeighbourKey(Table.DEPOSIT_CHUNK, neighbourId, ByteString.copyFrom(Longs.toByteArray(chunkId)));
+    }
+
+    /** The zero byte after {@code neighbourId} sorts the rows of one neighbour together. */
+    public static ByteString createNeighbourKey(Table table, String neighbourId, ByteString suffix) {
+        byte[] name = neighbourId.getBytes(StandardCharsets.UTF_8);
+        ByteBuffer key = ByteBuffer.allocate(name.length + 2 + suffix.size())
+                .put(table.prefix)
+                .put(name)
+                .put((byte) 0);
+        suffix.copyTo(key);
+        return UnsafeByteOperations.unsafeWrap(key.array());
     }
 
     public static ByteString createLastDepositKey(String neighbourId) {
