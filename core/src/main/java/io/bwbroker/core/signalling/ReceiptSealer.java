@@ -81,10 +81,9 @@ public final class ReceiptSealer {
     }
 
     /** Returns those of {@code receipts} that fit the limits, in order. Only an earlier release or a dishonest domain seals one that does not. */
-    public static ReceiptList limitSize(List<ByteString> receipts) {
-        ReceiptList list = ReceiptList.copyOf(receipts);
-        if (list.getContentBytes() <= MAX_LIST_BYTES && list.size() <= MAX_LIST_COUNT) {
-            return list;
+    public static List<ByteString> limitSize(List<ByteString> receipts) {
+        if (receipts.size() <= MAX_LIST_COUNT && ReceiptList.sumContentBytes(receipts) <= MAX_LIST_BYTES) {
+            return receipts;
         }
         List<ByteString> kept = new ArrayList<>();
         int freeBytes = MAX_LIST_BYTES;
@@ -94,7 +93,7 @@ public final class ReceiptSealer {
                 freeBytes -= receipt.size();
             }
         }
-        return ReceiptList.copyOf(kept);
+        return kept;
     }
 
     /** Returns a bound for the commit receipts of the whole path of {@code local}. Each domain's receipt repeats the replaced attempt. */

@@ -71,7 +71,7 @@ record ReleaseHandler(
     /** As {@link #onRelease}, without sending {@code RELEASE}. Returns null unless this domain has committed the attempt. */
     @Nullable
     AttemptRecord recordRelease(LocalAttempt local, Signal signal, LogRecord.Builder record) {
-        AttemptRecord attemptRecord = log.findAttemptRecord(local.key());
+        AttemptRecord attemptRecord = log.findAttemptRecord(local);
         if (attemptRecord == null) {
             return null;
         }
@@ -113,7 +113,7 @@ record ReleaseHandler(
 
     /** Releases in this domain, which is not the origin, and downstream. Without a commit here, {@code termination} is a write-off. */
     void terminate(LocalAttempt local, Disruption termination) {
-        AttemptRecord attemptRecord = log.findAttemptRecord(local.key());
+        AttemptRecord attemptRecord = log.findAttemptRecord(local);
         if (attemptRecord == null || !attemptRecord.hasHold()) {
             signals.sendAbort(local, termination);
             return;
@@ -140,7 +140,7 @@ record ReleaseHandler(
 
     /** As {@link #terminate}, for the {@code ABORT} of an upstream neighbour that has no charge. */
     void onAbort(LocalAttempt local, Disruption writeOff) {
-        AttemptRecord attemptRecord = log.findAttemptRecord(local.key());
+        AttemptRecord attemptRecord = log.findAttemptRecord(local);
         if (attemptRecord != null && ReleaseStatuses.isCredited(attemptRecord)) {
             presumptions.adoptAbort(local, attemptRecord);
         }
@@ -224,7 +224,7 @@ record ReleaseHandler(
 
     /** Returns true if the credit is deferred, so that {@code answer} shows only that the downstream domains have freed their allocations. */
     boolean onFreed(LocalAttempt local, Signal answer) {
-        AttemptRecord pending = log.findAttemptRecord(local.key());
+        AttemptRecord pending = log.findAttemptRecord(local);
         if (pending == null || !isCreditDeferred(local, pending)) {
             return false;
         }
@@ -239,16 +239,12 @@ record ReleaseHandler(
 
     /** Rule 3: relayed only with this domain's own durable credit. */
     void onReleased(LocalAttempt local, Signal signal) {
-        AttemptRecord attemptRecord = log.findAttemptRecord(local.key());
+        AttemptRecord attemptRecord = log.findAttemptRecord(local);
         if (attemptRecord == null || !attemptRecord.hasReleasedAtS()) {
             return;
         }
         if (ReleaseStatuses.awaitsCredit(attemptRecord)) {
-            List<Disruption> reported = Disruptions.filterReported(
-                    Disruptions.listDisruptions(signal),
-                    local.attempt(),
-                    local.isOrigin() ? attemptRecord.getReleasedAtS() : 0);
-            AttemptRecord merged = Billing.mergeAnswer(attemptRecord, reported, local.attempt(), local.index());
+            AttemptRecord merged = mergeReported(local, attemptRecord, Disruptions.listDisruptions(signal));
             AttemptRecord attested = Takeovers.applyAttestation(merged, local.getDomain(), signal.getTakeoverS());
             signals.sendReleased(local, presumptions.acceptAnswer(local, attested, signal));
         } else if (!ReleaseStatuses.isPresumed(attemptRecord)
@@ -257,9 +253,18 @@ record ReleaseHandler(
         }
     }
 
+    private static AttemptRecord mergeReported(LocalAttempt local, AttemptRecord pending, List<Disruption> reported) {
+        if (reported.isEmpty()) {
+            return pending;
+        }
+        List<Disruption> accepted =
+                Disruptions.filterReported(reported, local.attempt(), local.isOrigin() ? pending.getReleasedAtS() : 0);
+        return Billing.mergeAnswer(pending, accepted, local.attempt(), local.index());
+    }
+
     /** The domains downstream charge nothing for {@code local}. Returns false unless this domain has released it. */
     boolean onAborted(LocalAttempt local, Disruption writeOff) {
-        AttemptRecord attemptRecord = log.findAttemptRecord(local.key());
+        AttemptRecord attemptRecord = log.findAttemptRecord(local);
         if (attemptRecord == null || !attemptRecord.hasReleasedAtS()) {
             return false;
         }

@@ -1,9 +1,10 @@
 package io.bwbroker.core.signalling;
 
-import io.bwbroker.core.model.codec.RecordCodec;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.model.ledger.Adjustments;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.ReleaseStatuses;
@@ -19,8 +20,8 @@ import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.Signal;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Appends the records of a release: the freed allocation, the credit, and later changes of the attempt record. */
@@ -39,7 +40,7 @@ record ReleaseRecorder(
             List<ByteString> upstreamReceipts,
             @Nullable Hold replacement,
             LogRecord.Builder record) {
-        released.addAllReleaseReceipts(sender.limitReceipts(local, upstreamReceipts));
+        released.addAllReleaseReceipts(sender.limitSize(local, upstreamReceipts));
         AttemptRecord pending = addOwnCredit(local, released, disruptions, replacement);
         boolean settles = local.isLast() && !ReleaseStatuses.isDeferred(pending);
         return appendFreed(
@@ -69,8 +70,8 @@ record ReleaseRecorder(
     private AttemptRecord appendFreed(
             LocalAttempt local, AttemptRecord released, @Nullable Hold replacement, LogRecord.Builder record) {
         AttemptRecord sealed = receipts.addFreeingReceipt(local, released, replacement, record);
-        appendRelease(local, sealed, record.setRelease(createReleaseRecord(local, sealed)))
-                .markAwaited();
+        // Nothing awaits this entry in a transit domain, so the credit usually joins it.
+        appendRelease(local, sealed, record.setRelease(createReleaseRecord(local, sealed)));
         return sealed;
     }
 
@@ -87,7 +88,7 @@ record ReleaseRecorder(
     /** Returns {@code released} with the figures of the downstream domains in {@code answer}. */
     static AttemptRecord addAnswer(AttemptRecord released, Signal answer) {
         List<Long> downstreamTimesS = answer.getReleaseTimesSList();
-        boolean allEqual = downstreamTimesS.stream().allMatch(timeS -> timeS == released.getReleasedAtS());
+        boolean allEqual = Iterables.all(downstreamTimesS, timeS -> timeS == released.getReleasedAtS());
         return Billing.addDownstreamCredits(released, answer.getExtraCreditsMicrosList())
                 .addAllDownstreamReleasedAtS(allEqual ? List.of() : downstreamTimesS)
                 .build();
@@ -132,16 +133,19 @@ record ReleaseRecorder(
     }
 
     AttemptRecord.Builder addReceipts(LocalAttempt local, AttemptRecord released, List<ByteString> receipts) {
-        List<ByteString> allReceipts = sender.limitReceipts(
-                local,
-                Stream.concat(released.getReleaseReceiptsList().stream(), receipts.stream())
-                        .distinct()
-                        .toList());
-        AttemptRecord.Builder builder = released.toBuilder();
-        allReceipts.stream()
-                .filter(receipt -> !released.getReleaseReceiptsList().contains(receipt))
-                .forEach(builder::addReleaseReceipts);
-        return builder;
+        List<ByteString> known = released.getReleaseReceiptsList();
+        List<ByteString> allReceipts = new ArrayList<>(known);
+        for (ByteString receipt : sender.limitSize(local, receipts)) {
+            if (!allReceipts.contains(receipt)) {
+                allReceipts.add(receipt);
+            }
+        }
+        List<ByteString> kept = sender.limitSize(local, allReceipts);
+        return released.toBuilder()
+                .addAllReleaseReceipts(
+                        kept.size() == allReceipts.size()
+                                ? kept.subList(known.size(), kept.size())
+                                : Iterables.filter(kept, receipt -> !known.contains(receipt)));
     }
 
     /** Returns whether no neighbour on the path can receive the receipts of {@code released}. The deposited reservation determines a 410. */
@@ -153,10 +157,12 @@ record ReleaseRecorder(
     }
 
     /** Appends {@code record}, which stores {@code released}, and deposits that if it is isolated. */
-    private PendingEntry appendRelease(LocalAttempt local, AttemptRecord released, LogRecord.Builder record) {
-        return isIsolated(local, released)
-                ? appendWithDeposit(released, record)
-                : log.append(RecordCodec.encodeRelease(record.build()));
+    private void appendRelease(LocalAttempt local, AttemptRecord released, LogRecord.Builder record) {
+        if (isIsolated(local, released)) {
+            appendWithDeposit(released, record).markAwaited();
+        } else {
+            log.append(RecordCodec.encodeRelease(record.build()));
+        }
     }
 
     private PendingEntry appendWithDeposit(AttemptRecord released, LogRecord.Builder record) {

@@ -26,7 +26,7 @@ record ReleaseSender(LeaderLog log, SignalSender sender) {
                 .setReleaseWaitS(released.getReleaseWaitS())
                 .setCreditDeferred(deferred)
                 .setAcceptsWithdrawals(released.getAcceptsWithdrawals() && ReleaseStatuses.awaitsCredit(released))
-                .addAllReceipts(sender.limitReceipts(local, released.getReleaseReceiptsList()));
+                .addAllReceipts(sender.limitSize(local, released.getReleaseReceiptsList()));
         if (released.hasReplacementAttempt()) {
             signal.setReplacementAttempt(released.getReplacementAttempt());
         }
@@ -39,8 +39,9 @@ record ReleaseSender(LeaderLog log, SignalSender sender) {
         }
         // No other domain may credit from what a failover of this one can lose.
         if (presumed
-                || released.getDisruptionsList().stream()
-                        .anyMatch(known -> known.getDomain().equals(local.getDomain()))) {
+                || Iterables.any(
+                        released.getDisruptionsList(),
+                        known -> known.getDomain().equals(local.getDomain()))) {
             log.runWhenAllDurable(() -> sender.sendDownstream(local, signal));
         } else {
             sender.sendDownstreamOnceDurableAtOrigin(local, signal);
@@ -54,7 +55,7 @@ record ReleaseSender(LeaderLog log, SignalSender sender) {
                     .addAllReleaseTimesS(Billing.listReleaseTimesS(credited))
                     .addAllExtraCreditsMicros(credited.getExtraCreditsMicrosList())
                     .setTakeoverS(Takeovers.getAttestedTimeS(credited))
-                    .addAllReceipts(sender.limitReceipts(local, credited.getReleaseReceiptsList()));
+                    .addAllReceipts(sender.limitSize(local, credited.getReleaseReceiptsList()));
             if (credited.hasPresumerIndex()) {
                 answer.setPresumerIndex(credited.getPresumerIndex());
             }
@@ -73,7 +74,7 @@ record ReleaseSender(LeaderLog log, SignalSender sender) {
         if (!pending.getAwaitsUpstreamRelease()) {
             Signal freed = createSignal(Signal.Type.RELEASED, local)
                     .setCreditDeferred(true)
-                    .addAllReceipts(sender.limitReceipts(local, pending.getReleaseReceiptsList()))
+                    .addAllReceipts(sender.limitSize(local, pending.getReleaseReceiptsList()))
                     .build();
             log.runWhenAllDurable(() -> sender.sendUpstream(local, freed));
         }

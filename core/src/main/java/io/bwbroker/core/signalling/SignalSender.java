@@ -157,9 +157,14 @@ final class SignalSender {
         return true;
     }
 
-    /** As {@link ReceiptSealer#limitSize}, and reports what it omits. */
+    /** As {@link #limitSize}, for a flat record or signal. */
     ReceiptList limitReceipts(LocalAttempt local, List<ByteString> receipts) {
-        ReceiptList kept = ReceiptSealer.limitSize(receipts);
+        return ReceiptList.copyOf(limitSize(local, receipts));
+    }
+
+    /** As {@link ReceiptSealer#limitSize}, and reports what it omits. */
+    List<ByteString> limitSize(LocalAttempt local, List<ByteString> receipts) {
+        List<ByteString> kept = ReceiptSealer.limitSize(receipts);
         if (kept.size() < receipts.size()) {
             environment.logEvent(
                     "receipts_omitted",

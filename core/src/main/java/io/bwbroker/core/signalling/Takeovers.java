@@ -1,5 +1,6 @@
 package io.bwbroker.core.signalling;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.ledger.Billing;
@@ -43,6 +44,9 @@ public final class Takeovers {
 
     /** Returns {@code released} with the credit for its replacement, if that passes no domain from {@code local} on. */
     static AttemptRecord applyClaim(AttemptRecord released, LocalAttempt local) {
+        if (released.getReplacementAttempt().isEmpty()) {
+            return released;
+        }
         List<String> domainIds = local.attempt().getDomainsList();
         Attempt replacement = parseReplacement(released);
         long takeoverS = replacement.getArrivalMs() / 1000;
@@ -59,8 +63,9 @@ public final class Takeovers {
 
     /** Returns the empty attempt if a neighbour has named a malformed one. */
     private static Attempt parseReplacement(AttemptRecord released) {
+        ByteString attempt = released.getReplacementAttempt();
         try {
-            return Attempt.parseFrom(released.getReplacementAttempt());
+            return attempt.isEmpty() ? Attempt.getDefaultInstance() : Attempt.parseFrom(attempt);
         } catch (InvalidProtocolBufferException _) {
             return Attempt.getDefaultInstance();
         }

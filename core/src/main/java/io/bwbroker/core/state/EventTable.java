@@ -6,7 +6,6 @@ import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.LedgerChange;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys.Table;
-import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.EventCursor;
 import io.bwbroker.proto.Reservation;
@@ -54,12 +53,8 @@ public final class EventTable {
     void addFreedEvent(MessageLite details, StateHeader.Builder header, Transaction transaction) {
         long seq = advanceDomainFeed(header, transaction);
         if (seq != 0) {
-            transaction.addLedgerChange(new LedgerChange.Published(
-                    "",
-                    seq,
-                    Event.Type.FREED,
-                    transaction.getTimeMs(),
-                    details));
+            transaction.addLedgerChange(
+                    new LedgerChange.Published("", seq, Event.Type.FREED, transaction.getTimeMs(), details));
         }
     }
 

@@ -1,8 +1,7 @@
 package io.bwbroker.core.state;
 
-import java.util.Objects;
-import io.bwbroker.core.model.codec.EncodedRelease;
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.codec.EncodedRelease;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.model.ledger.LedgerChange;
@@ -12,8 +11,8 @@ import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.DecisionRecord;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.LogRecord;
-import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.StateHeader;
+import java.util.Objects;
 
 /** Appends the permanent records of a domain, and counts them in {@code header}. */
 record LedgerWriter(StateHeader.Builder header, RecentAttemptRecords recentAttemptRecords, EventTable events) {

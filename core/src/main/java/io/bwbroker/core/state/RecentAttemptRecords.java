@@ -1,9 +1,9 @@
 package io.bwbroker.core.state;
 
-import com.google.protobuf.MessageLite;
-import io.bwbroker.core.model.codec.EncodedMessage;
-import io.bwbroker.core.model.codec.EncodedAttemptRecord;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.bwbroker.core.model.codec.EncodedAttemptRecord;
+import io.bwbroker.core.model.codec.EncodedMessage;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.ledger.Projections;
 import io.bwbroker.core.model.store.KeyValueStore;
@@ -47,7 +47,8 @@ public final class RecentAttemptRecords {
 
         RecentAttemptRecord.Builder toRecentAttemptRecord() {
             return attemptRecord != null
-                    ? RecentAttemptRecord.newBuilder().setAttemptRecord((AttemptRecord) EncodedMessage.decode(attemptRecord))
+                    ? RecentAttemptRecord.newBuilder()
+                            .setAttemptRecord((AttemptRecord) EncodedMessage.decode(attemptRecord))
                     : RecentAttemptRecord.newBuilder().setHoldRecord(holdRecord).setCommitRecord(commitRecord);
         }
     }
@@ -143,19 +144,11 @@ public final class RecentAttemptRecords {
     }
 
     void addRelease(EncodedAttemptRecord attemptRecord, Transaction transaction) {
-        addEntry(
-                attemptRecord.getUpstreamDomain(),
-                Kind.RELEASED_VALUE,
-                new Entry(attemptRecord),
-                transaction);
+        addEntry(attemptRecord.getUpstreamDomain(), Kind.RELEASED_VALUE, new Entry(attemptRecord), transaction);
     }
 
     void addCredit(EncodedAttemptRecord attemptRecord, Transaction transaction) {
-        addEntry(
-                attemptRecord.getDownstreamDomain(),
-                Kind.CREDITED_VALUE,
-                new Entry(attemptRecord),
-                transaction);
+        addEntry(attemptRecord.getDownstreamDomain(), Kind.CREDITED_VALUE, new Entry(attemptRecord), transaction);
     }
 
     private void addEntry(String neighbourId, int kind, Entry entry, Transaction transaction) {

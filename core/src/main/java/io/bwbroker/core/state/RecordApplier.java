@@ -1,12 +1,11 @@
 package io.bwbroker.core.state;
 
-import io.bwbroker.proto.Allocation;
-import io.bwbroker.core.model.codec.EncodedRelease;
-import io.bwbroker.core.model.codec.EncodedMessage;
-import io.bwbroker.core.model.codec.EncodedAttemptRecord;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import io.bwbroker.core.config.ConfigEditor;
+import io.bwbroker.core.model.codec.EncodedAttemptRecord;
+import io.bwbroker.core.model.codec.EncodedMessage;
+import io.bwbroker.core.model.codec.EncodedRelease;
 import io.bwbroker.core.model.codec.LoggedCommit;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.codec.LoggedRecord;
@@ -17,6 +16,7 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.LoadTable.Transition;
 import io.bwbroker.proto.AdjustmentRecord;
+import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BootstrapRecord;
 import io.bwbroker.proto.ConfigChangeEntry;
@@ -303,7 +303,8 @@ record RecordApplier(
             transaction.delete(Table.PENDING_CREDIT.createKey(holdSeq));
         }
         // The origin reads the credit again, for its reservation.
-        boolean isFinal = release.credit() != null && !released.getUpstreamDomain().isEmpty();
+        boolean isFinal =
+                release.credit() != null && !released.getUpstreamDomain().isEmpty();
         putAttemptRecord(released, isFinal, transaction);
     }
 
@@ -334,7 +335,8 @@ record RecordApplier(
         transaction.put(key, event);
         if (event.getPublished()) {
             transaction.delete(key);
-            events.addFreedEvent(Event.newBuilder().setAllocation(event.getAllocation()).build(), header, transaction);
+            events.addFreedEvent(
+                    Event.newBuilder().setAllocation(event.getAllocation()).build(), header, transaction);
         } else {
             header.setDelayedHoldSeq(event.getHoldSeq());
         }

@@ -6,7 +6,12 @@ import io.bwbroker.proto.Reservation;
 
 /** A log record and its bytes. Those of a plain setup are plain objects, which build a message only on request. */
 public sealed interface LoggedRecord
-        permits LoggedHold, LoggedCommit, LoggedRecord.Request, LoggedRecord.Completion, LoggedRecord.Release, LoggedRecord.Message {
+        permits LoggedHold,
+                LoggedCommit,
+                LoggedRecord.Request,
+                LoggedRecord.Completion,
+                LoggedRecord.Release,
+                LoggedRecord.Message {
     /** Returns the bytes in the log, which {@link RecordCodec} decodes. */
     ByteString getRecord();
 

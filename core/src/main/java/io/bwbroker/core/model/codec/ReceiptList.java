@@ -24,11 +24,7 @@ public final class ReceiptList extends AbstractList<ByteString> {
         if (receipts instanceof ReceiptList flat) {
             return flat;
         }
-        int byteCount = 0;
-        for (ByteString receipt : receipts) {
-            byteCount += Integer.BYTES + receipt.size();
-        }
-        byte[] bytes = new byte[byteCount];
+        byte[] bytes = new byte[receipts.size() * Integer.BYTES + sumContentBytes(receipts)];
         int offset = 0;
         for (ByteString receipt : receipts) {
             offset = writeReceipt(receipt, bytes, offset);
@@ -51,9 +47,16 @@ public final class ReceiptList extends AbstractList<ByteString> {
         return new ReceiptList(extended, count + 1);
     }
 
-    /** Returns the sum of the receipts' sizes. */
-    public int getContentBytes() {
-        return bytes.length - count * Integer.BYTES;
+    /** Returns the sum of the sizes of {@code receipts}. */
+    public static int sumContentBytes(List<ByteString> receipts) {
+        if (receipts instanceof ReceiptList flat) {
+            return flat.bytes.length - flat.count * Integer.BYTES;
+        }
+        int byteCount = 0;
+        for (int index = 0; index < receipts.size(); index++) {
+            byteCount += receipts.get(index).size();
+        }
+        return byteCount;
     }
 
     @Override

@@ -1,16 +1,15 @@
 package io.bwbroker.core.model.codec;
 
-import org.jspecify.annotations.Nullable;
-import io.bwbroker.proto.ReleaseRecord;
-import com.google.protobuf.WireFormat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.flat.CommitRecordDecoder;
 import io.bwbroker.proto.flat.CommitRecordEncoder;
@@ -25,6 +24,7 @@ import io.bwbroker.proto.flat.OwnLinksDecoder;
 import io.bwbroker.proto.flat.RequestRecordDecoder;
 import io.bwbroker.proto.flat.RequestRecordEncoder;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes and decodes log records of every format version. sbe/flat.xml has the flat layouts. Any thread may call it. */
 public final class RecordCodec {
@@ -44,7 +44,9 @@ public final class RecordCodec {
     public static LoggedRecord decodeLoggedRecord(ByteString record) {
         if (record.isEmpty() || record.byteAt(0) != MessageHeaderDecoder.SCHEMA_ID) {
             LoggedRecord release = startsWithRelease(record) ? readRelease(record.toByteArray(), null) : null;
-            return release != null ? release : new LoggedRecord.Message(parseMessage(LogRecord.parser(), record), record);
+            return release != null
+                    ? release
+                    : new LoggedRecord.Message(parseMessage(LogRecord.parser(), record), record);
         }
         FlatBuffer buffer = new FlatBuffer(record.toByteArray());
         MessageHeaderDecoder header = new MessageHeaderDecoder().wrap(buffer, 0);

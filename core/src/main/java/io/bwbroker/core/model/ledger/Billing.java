@@ -16,10 +16,8 @@ import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.PricedPart.Block;
 import io.bwbroker.proto.Replacement;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Derives charges and credits from offers. Every domain on a path computes the same figures from the same offers. */
 public final class Billing {
@@ -184,23 +182,29 @@ public final class Billing {
     public static long[] computeRefundsMicros(AttemptRecord attemptRecord) {
         Hold hold = attemptRecord.getHold();
         List<Long> timesS = listReleaseTimesS(attemptRecord);
-        long[] refundsMicros = IntStream.range(0, timesS.size())
-                .mapToLong(index -> {
-                    Offer offer = index == 0 ? hold.getOffer() : attemptRecord.getDownstreamOffers(index - 1);
-
-                    return Math.min(
-                            offer.getPriceMicros(),
-                            computeRefundMicros(offer, hold.getAllocation(), timesS.get(index))
-                                    + getExtraCreditMicros(attemptRecord, index));
-                })
-                .toArray();
+        long[] refundsMicros = new long[timesS.size()];
+        for (int index = 0; index < refundsMicros.length; index++) {
+            Offer offer = index == 0 ? hold.getOffer() : attemptRecord.getDownstreamOffers(index - 1);
+            refundsMicros[index] = Math.min(
+                    offer.getPriceMicros(),
+                    computeRefundMicros(offer, hold.getAllocation(), timesS.get(index))
+                            + getExtraCreditMicros(attemptRecord, index));
+        }
         if (attemptRecord.getRefundsTotal()) {
             // A carrier that has written the origin off keeps the price of the time until then.
             refundsMicros[0] = hold.getOffer().getPriceMicros()
                     + sumPrices(attemptRecord.getDownstreamOffersList())
-                    - Arrays.stream(refundsMicros).skip(1).sum();
+                    - sumDownstream(refundsMicros);
         }
         return refundsMicros;
+    }
+
+    private static long sumDownstream(long[] refundsMicros) {
+        long totalMicros = 0;
+        for (int index = 1; index < refundsMicros.length; index++) {
+            totalMicros += refundsMicros[index];
+        }
+        return totalMicros;
     }
 
     /** {@code attemptRecord} has its release time set. */
@@ -208,7 +212,7 @@ public final class Billing {
         long[] refundsMicros = computeRefundsMicros(attemptRecord);
         LedgerEntry.Builder credit = createEntry(seq, attemptRecord.getHold(), timeMs)
                 .setAmountMicros(refundsMicros[0])
-                .setDownstreamMicros(Arrays.stream(refundsMicros).skip(1).sum())
+                .setDownstreamMicros(sumDownstream(refundsMicros))
                 .setBillingTimeS(attemptRecord.getReleasedAtS());
         if (attemptRecord.getDownstreamReleasedAtSCount() > 0) {
             credit.setDownstreamBillingTimeS(attemptRecord.getDownstreamReleasedAtS(0));

@@ -1,11 +1,10 @@
 package io.bwbroker.core.model.ledger;
 
-import com.google.protobuf.UnsafeByteOperations;
-import java.nio.ByteBuffer;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.Immutable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import com.google.protobuf.UnsafeByteOperations;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.model.store.KeyValueView;
@@ -16,6 +15,7 @@ import io.bwbroker.proto.ChargeSummary;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.IndexBucket;
 import io.bwbroker.proto.StateHeader;
+import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 import java.util.BitSet;
 import java.util.Objects;

@@ -6,6 +6,7 @@ import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.EventCursor;
 import io.bwbroker.proto.IndexBucket;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -29,6 +30,9 @@ final class BucketCache {
         private final AppendBuffer rows = new AppendBuffer(0);
         private final BitSet usedOffsets = new BitSet(Index.BUCKET_SIZE);
         private final long[] lastRow;
+        /** The decoded rows by their offset, from the first lookup on. Only a leader looks rows up. */
+        private long @Nullable [] rowsByOffset;
+
         private boolean changed;
 
         private Bucket(Index index, String name, int term, long seq, ByteString storedRows) {
@@ -39,10 +43,7 @@ final class BucketCache {
             key = index.createKey(name, term, seq);
             lastRow = new long[index.columnCount];
             rows.appendBytes(storedRows);
-            index.scanBucket(storedRows, row -> {
-                setLastRow(row);
-                return true;
-            });
+            decodeRows(storedRows);
         }
 
         boolean containsRow(long seq) {
@@ -50,11 +51,30 @@ final class BucketCache {
         }
 
         long @Nullable [] findRow(long seq) {
-            return containsRow(seq) ? index.findRow(toMessage(), seq) : null;
+            if (!containsRow(seq)) {
+                return null;
+            }
+            if (rowsByOffset == null) {
+                rowsByOffset = new long[Index.BUCKET_SIZE * index.columnCount];
+                decodeRows(rows.getContent());
+            }
+            int start = Index.getOffsetInBucket(seq) * index.columnCount;
+            return Arrays.copyOfRange(rowsByOffset, start, start + index.columnCount);
+        }
+
+        private void decodeRows(ByteString content) {
+            index.scanBucket(content, row -> {
+                setLastRow(row);
+                return true;
+            });
         }
 
         private void setLastRow(long[] row) {
-            usedOffsets.set(Index.getOffsetInBucket(row[Index.SEQ]));
+            int offset = Index.getOffsetInBucket(row[Index.SEQ]);
+            usedOffsets.set(offset);
+            if (rowsByOffset != null) {
+                System.arraycopy(row, 0, rowsByOffset, offset * row.length, row.length);
+            }
             System.arraycopy(row, 0, lastRow, 0, lastRow.length);
         }
 

@@ -164,8 +164,10 @@ public final class Disruptions {
 
     /** Returns those of a {@code RELEASE} or {@code RELEASED}. */
     public static List<Disruption> listDisruptions(Signal signal) {
-        return Stream.concat(signal.getDisruptionsList().stream(), signal.getFurtherDisruptionsList().stream())
-                .toList();
+        return signal.getFurtherDisruptionsCount() == 0
+                ? signal.getDisruptionsList()
+                : Stream.concat(signal.getDisruptionsList().stream(), signal.getFurtherDisruptionsList().stream())
+                        .toList();
     }
 
     /** Adds {@code disruptions} to a {@code RELEASE} or {@code RELEASED}. The terminations come first. */
@@ -219,7 +221,7 @@ public final class Disruptions {
 
     /** Returns whether a carrier has failed to deliver, or will, at any time of {@code [startS, endS)}. */
     public static boolean affectInterval(List<Disruption> disruptions, long startS, long endS) {
-        return disruptions.stream().anyMatch(disruption -> overlaps(disruption, startS, endS));
+        return Iterables.any(disruptions, disruption -> overlaps(disruption, startS, endS));
     }
 
     /** Returns the time of {@code allocation} that precedes {@code releasedAtS} and is not disrupted. */

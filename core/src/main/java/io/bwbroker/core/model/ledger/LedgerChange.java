@@ -1,7 +1,7 @@
 package io.bwbroker.core.model.ledger;
 
-import com.google.protobuf.MessageLite;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.proto.Event;
 
@@ -27,5 +27,6 @@ public sealed interface LedgerChange {
     record Freed(long holdSeq, long endS) implements LedgerChange {}
 
     /** An event other than {@code ALLOCATED}. {@code details} is an {@link Event} with its remaining fields. */
-    record Published(String feed, long seq, Event.Type type, long timeMs, MessageLite details) implements LedgerChange {}
+    record Published(String feed, long seq, Event.Type type, long timeMs, MessageLite details)
+            implements LedgerChange {}
 }

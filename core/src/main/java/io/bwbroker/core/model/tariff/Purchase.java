@@ -9,7 +9,6 @@ import io.bwbroker.proto.PricedPart.Block;
 import io.bwbroker.proto.RefundTier;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -48,13 +47,12 @@ public record Purchase(Offer offer, Block block) {
 
     /** Returns what the tiers refund of the time after {@code releasedAtS}, rounded down. */
     public long computeRefundMicros(long releasedAtS) {
-        Block unused = getUnusedBlock(releasedAtS);
         if (offer.getPartsCount() > 0) {
             return computeRefundMicros(block, releasedAtS);
         }
         // A neighbour must get the same micros, so this does not round through a share.
         return computeRefundableCentimicros(releasedAtS)
-                .multiply(BigInteger.valueOf(unused.getEndS() - unused.getStartS()))
+                .multiply(BigInteger.valueOf(block.getEndS() - getUnusedStartS(releasedAtS)))
                 .divide(BigInteger.valueOf(block.getEndS() - block.getStartS()).multiply(HUNDRED))
                 .longValueExact();
     }
@@ -193,9 +191,11 @@ public record Purchase(Offer offer, Block block) {
     }
 
     private Block getUnusedBlock(long releasedAtS) {
-        return block.toBuilder()
-                .setStartS(Math.clamp(releasedAtS, block.getStartS(), block.getEndS()))
-                .build();
+        return block.toBuilder().setStartS(getUnusedStartS(releasedAtS)).build();
+    }
+
+    private long getUnusedStartS(long releasedAtS) {
+        return Math.clamp(releasedAtS, block.getStartS(), block.getEndS());
     }
 
     /** The domain retains the larger of the tier's share and the carried one. */
@@ -206,13 +206,14 @@ public record Purchase(Offer offer, Block block) {
 
     private int getRefundPercent(List<RefundTier> tiers, long releasedAtS) {
         long noticeS = Math.max(0, block.getStartS() - releasedAtS);
-        return tiers.isEmpty()
-                ? 100
-                : tiers.stream()
-                        .filter(tier -> tier.getMinNoticeS() <= noticeS)
-                        .max(Comparator.comparingLong(RefundTier::getMinNoticeS))
-                        .map(RefundTier::getRefundPercent)
-                        .orElse(0);
+        RefundTier selected = null;
+        for (RefundTier tier : tiers) {
+            if (tier.getMinNoticeS() <= noticeS
+                    && (selected == null || tier.getMinNoticeS() > selected.getMinNoticeS())) {
+                selected = tier;
+            }
+        }
+        return tiers.isEmpty() ? 100 : selected == null ? 0 : selected.getRefundPercent();
     }
 
     /** Returns the shares of {@code selected} in {@code usageMicros}, which is the price of {@code parts}, rounded down. */

@@ -1,5 +1,6 @@
 package io.bwbroker.core.origin.calls;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
@@ -427,7 +428,7 @@ public final class CustomerHandler {
         call.onTimeout(() -> call.completeAfterBarrier(new Reply.Success<>(getExisting(key).toBuilder()
                 .setReleasePending(findUnreleased(keys) != null)
                 .build())));
-        awaitReleases(keys, call, () -> call.completeAfterBarrier(new Reply.Success<>(getExisting(key))));
+        awaitReleases(key, keys, call);
     }
 
     /** Returns the last version of the backup {@code present} if a carrier has terminated that, and the feed still asks for its time. */
@@ -464,17 +465,24 @@ public final class CustomerHandler {
                                         || feeds.getFeed(named).sharesTime(present)));
     }
 
-    private void awaitReleases(List<ByteString> keys, PendingCall<Reservation> call, Runnable onReleased) {
+    private void awaitReleases(ByteString answerKey, List<ByteString> keys, PendingCall<Reservation> call) {
         Reservation unreleased = findUnreleased(keys);
         if (unreleased == null) {
-            onReleased.run();
+            call.completeAfterBarrier(new Reply.Success<>(getExisting(answerKey)));
             return;
         }
         Operation operation = Reservations.isBooked(unreleased)
                 ? pendingReleases.resumeFeed(unreleased.getCustomer(), Reservations.getFeedId(unreleased))
                 : releases.startRelease(unreleased);
         Objects.requireNonNull(operation, "a booked reservation has no pending release")
-                .addListener(call, _ -> awaitReleases(keys, call, onReleased));
+                .addListener(call, durable -> {
+                    // As for a setup, the durable outcome of the only reservation needs no barrier.
+                    if (durable.getPhase() == Reservation.Phase.RELEASED && Iterables.all(keys, answerKey::equals)) {
+                        call.succeed(durable);
+                    } else {
+                        awaitReleases(answerKey, keys, call);
+                    }
+                });
     }
 
     private @Nullable Reservation findUnreleased(List<ByteString> keys) {
