@@ -618,8 +618,11 @@ class CreditTest {
         Snapshot snapshot = base.createSnapshot("d1");
         base.dropSignals("d0", "t", Signal.Type.COMMIT);
         scenario.startRequest("new", createReplacement("old").setPath(BYPASS_PATH));
-        base.runForMs(70_000);
+        base.runForMs(700_000);
         deliverAllSignals();
+        // The attestation matters only if d1 has dated the release after the takeover.
+        assertThat(scenario.listCredits("d1", "old").getFirst().getBillingTimeS())
+                .isGreaterThan(scenario.getReservation("new").getStartS());
         long expectedMicros = scenario.getNetMicros("d1", "old");
         base.stop("d0");
 
