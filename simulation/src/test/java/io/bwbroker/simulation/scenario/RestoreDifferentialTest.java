@@ -83,6 +83,9 @@ class RestoreDifferentialTest {
             scenario.runForMs(5_000);
             Map<String, Object> expected = describeOrigin();
 
+            // A snapshot is a length of the log, which may not have regained it since the last restore.
+            int entryCount = scenario.getGroup("d0").createSnapshot().entryCount();
+            backups.removeIf(backup -> backup.entryCount() > entryCount);
             int backupIndex = random.nextInt(backups.size());
             steps.add("restore " + backupIndex);
             scenario.restore("d0", backups.get(backupIndex));
