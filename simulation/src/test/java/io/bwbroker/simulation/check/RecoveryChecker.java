@@ -69,7 +69,7 @@ public final class RecoveryChecker implements Observer {
     /** The reservation IDs of the members within their origin, which only a deposit returns. */
     private final Set<String> localMemberIds = new HashSet<>();
 
-    /** The reservation IDs whose first {@code COMMIT} an isolated origin has sent, until their group is answered with a witness. */
+    /** The reservation IDs whose first {@code COMMIT} an isolated origin has sent, until their whole group is confirmed with a witness. */
     private final Set<String> unwitnessedCommitIds = new HashSet<>();
 
     private final Set<ByteString> decidedAttempts = new HashSet<>();
@@ -323,7 +323,7 @@ public final class RecoveryChecker implements Observer {
         for (Reservation member : group.getReservationsList()) {
             String id = CheckedClient.getReservationId(node.getDomain().getId(), member.getRequestId());
             recordAnswer(node, id, earlier.get(id), member);
-            if (!Outcomes.isPending(member) && !isIsolated(node)) {
+            if (!isIsolated(node) && group.getReservationsList().stream().allMatch(Outcomes::isConfirmed)) {
                 unwitnessedCommitIds.remove(id);
             }
         }
