@@ -67,7 +67,9 @@ public final class BenchCommand implements Callable<Integer> {
             names = "--mix",
             paramLabel = "NAME",
             description = "The calls of the preload and the bursts: setups (default); whistle, where every second call"
-                    + " extends or releases a protected feed; or all. The feeds to change are booked first.")
+                    + " extends or releases a protected feed; all; or one kind: quotes, reads, groups, backups,"
+                    + " extensions, replacements, releases, protected_extensions, protected_resizes or"
+                    + " protected_releases. The feeds to change are booked first.")
     private CallMix mix = CallMix.SETUPS;
 
     @Option(names = "--preload", paramLabel = "N", description = "Book N feeds before the first burst.")

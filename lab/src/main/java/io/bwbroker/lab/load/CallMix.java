@@ -10,6 +10,16 @@ import java.util.stream.Stream;
 /** The calls of a benchmark, as a cycle of steps that it repeats. */
 public enum CallMix {
     SETUPS(List.of(Step.SETUP)),
+    QUOTES(List.of(Step.QUOTE)),
+    READS(List.of(Step.READ)),
+    GROUPS(List.of(Step.GROUP)),
+    BACKUPS(List.of(Step.ADD_BACKUP)),
+    EXTENSIONS(List.of(Step.EXTEND)),
+    REPLACEMENTS(List.of(Step.REPLACE)),
+    RELEASES(List.of(Step.RELEASE)),
+    PROTECTED_EXTENSIONS(List.of(Step.EXTEND_PROTECTED)),
+    PROTECTED_RESIZES(List.of(Step.RESIZE_PROTECTED)),
+    PROTECTED_RELEASES(List.of(Step.RELEASE_PROTECTED)),
 
     /** The end of some matches beside the start of others: half setups, and half changes of protected feeds. */
     WHISTLE(List.of(Step.SETUP, Step.EXTEND_PROTECTED, Step.SETUP, Step.RELEASE_PROTECTED)),
