@@ -1,23 +1,18 @@
 package io.bwbroker.core.broker;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.PeerSignal;
-import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.core.broker.warmup.SampleConfigs;
 import io.bwbroker.core.broker.warmup.SimulatedEnvironment;
 import io.bwbroker.core.model.codec.SignalCodec;
 import io.bwbroker.core.model.routing.Topology;
-import io.bwbroker.core.model.store.MemoryStore;
-import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.RefundTier;
-import io.bwbroker.proto.Reservation;
-import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -27,18 +22,19 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 
 /**
- * Measures a leader and a follower in each domain of a path of five domains from frame to frame and log entry, without sockets, Raft or a store.
- * The arguments are the setups per wake-up, the setups per round, and the MiB that are written before each wake-up to
- * evict the caches. See journal/decisions/signal-path.md.
+ * Measures a leader and a follower in each domain of a path of five domains from frame to frame and log entry, without sockets, Raft or a disk.
+ * A backup takes a second path of six. The arguments are the calls per wake-up, the calls per round, the MiB that are written before each
+ * wake-up to evict the caches, and optionally the names of {@link BenchmarkCall}s. See journal/decisions/signal-path.md.
  */
 public final class SignalPathBenchmark {
     private static final int ROUND_COUNT = 5;
-    private static final long START_S = 1_800_000_000;
+    private static final int WARM_UP_CALL_COUNT = 5_000;
     private static final int CACHE_LINE_BYTES = 64;
     private static final com.sun.management.ThreadMXBean THREADS =
             (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -50,12 +46,12 @@ public final class SignalPathBenchmark {
     private final Map<String, Leader> leaders = new LinkedHashMap<>();
     private final SplittableRandom random = new SplittableRandom(1);
     private final byte[] evictionBuffer;
-    private int requestCount;
-    private int confirmedCount;
+    private int openCallCount;
 
     private SignalPathBenchmark(int evictionMib) {
         evictionBuffer = new byte[evictionMib << 20];
-        Directory directory = SampleConfigs.createDirectory("a-b", "b-c", "c-d", "d-e");
+        Directory directory =
+                SampleConfigs.createDirectory("a-b", "b-c", "c-d", "d-e", "a-f", "f-g", "g-h", "h-i", "i-e");
         for (DomainDescriptor descriptor : directory.getDomainsList()) {
             leaders.put(descriptor.getId(), new Leader(descriptor, directory));
         }
@@ -65,31 +61,60 @@ public final class SignalPathBenchmark {
 
     public static void main(String[] arguments) throws IOException {
         int batchSize = Integer.parseInt(arguments[0]);
-        int setupCount = Integer.parseInt(arguments[1]);
-        SignalPathBenchmark benchmark = new SignalPathBenchmark(Integer.parseInt(arguments[2]));
-        for (int count = 0; count < 30_000; count += 10) {
-            benchmark.runSetups(10, false);
-        }
-        for (int round = 0; round < ROUND_COUNT; round++) {
-            benchmark.leaders.values().forEach(Leader::resetCounters);
-            for (int count = 0; count < setupCount; count += batchSize) {
-                benchmark.runSetups(batchSize, true);
+        int callCount = Integer.parseInt(arguments[1]);
+        List<String> names = List.of(arguments).subList(3, arguments.length);
+        for (String name : names.isEmpty() ? List.of("setup") : names) {
+            BenchmarkCall call = BenchmarkCall.valueOf(name.toUpperCase(Locale.ROOT));
+            SignalPathBenchmark benchmark = new SignalPathBenchmark(Integer.parseInt(arguments[2]));
+            benchmark.runCalls(call, benchmark.prepareFeeds(call, WARM_UP_CALL_COUNT), 10, false);
+            for (int round = 0; round < ROUND_COUNT; round++) {
+                benchmark.measureRound(call, benchmark.prepareFeeds(call, callCount), batchSize);
             }
-            benchmark.leaders.forEach((id, leader) -> System.out.printf(
-                    "%s: %.1f us %d B, sent %d B, logged %d B, follower %.1f us%n",
-                    id,
-                    leader.elapsedNs / 1e3 / setupCount,
-                    leader.allocatedBytes / setupCount,
-                    leader.sentBytes / setupCount,
-                    leader.loggedBytes / setupCount,
-                    leader.followerNs / 1e3 / setupCount));
-            System.out.println();
         }
     }
 
-    private void runSetups(int count, boolean evict) throws IOException {
-        requestCount += count;
-        getLeader("a").dueRequestCount = count;
+    private List<String> prepareFeeds(BenchmarkCall call, int feedCount) throws IOException {
+        List<String> feedIds = random.longs(feedCount, 0, 1L << 62)
+                .mapToObj(number -> "kickoff-" + number)
+                .toList();
+        for (BenchmarkCall preparation : call.listPreparations()) {
+            runCalls(preparation, feedIds, 10, false);
+        }
+        return feedIds;
+    }
+
+    private void measureRound(BenchmarkCall call, List<String> feedIds, int batchSize) throws IOException {
+        leaders.values().forEach(Leader::resetCounters);
+        runCalls(call, feedIds, batchSize, true);
+        int callCount = feedIds.size();
+        leaders.forEach((id, leader) -> System.out.printf(
+                "%s: %.1f us %d B, sent %d B, logged %d B in %.1f entries, stored %d B in %.1f rows, follower %.1f us%n",
+                id,
+                leader.elapsedNs / 1e3 / callCount,
+                leader.allocatedBytes / callCount,
+                leader.sentBytes / callCount,
+                leader.loggedBytes / callCount,
+                (double) leader.entryCount * batchSize / callCount,
+                leader.followerStore.writtenBytes / callCount,
+                (double) leader.followerStore.writtenRowCount / callCount,
+                leader.followerNs / 1e3 / callCount));
+        long totalNs = leaders.values().stream()
+                .mapToLong(leader -> leader.elapsedNs + 2 * leader.followerNs)
+                .sum();
+        System.out.printf("%s with two followers in each domain: %.1f us%n%n", call, totalNs / 1e3 / callCount);
+    }
+
+    private void runCalls(BenchmarkCall call, List<String> feedIds, int batchSize, boolean evict) throws IOException {
+        Leader origin = getLeader("a");
+        for (List<String> batch : Lists.partition(feedIds, batchSize)) {
+            openCallCount = batch.size();
+            batch.forEach(feedId ->
+                    origin.dueCalls.add(() -> call.sendCall(origin.broker, feedId, random, () -> openCallCount--)));
+            runUntilIdle(evict);
+        }
+    }
+
+    private void runUntilIdle(boolean evict) throws IOException {
         for (boolean busy = true; busy; ) {
             busy = false;
             for (Leader leader : leaders.values()) {
@@ -104,8 +129,8 @@ public final class SignalPathBenchmark {
                 }
             }
         }
-        if (confirmedCount != requestCount) {
-            throw new IllegalStateException("confirmedCount=" + confirmedCount + ", requestCount=" + requestCount);
+        if (openCallCount != 0) {
+            throw new IllegalStateException("openCallCount=" + openCallCount + " calls have not succeeded");
         }
     }
 
@@ -119,25 +144,6 @@ public final class SignalPathBenchmark {
         return Objects.requireNonNull(leaders.get(domainId));
     }
 
-    private static final class DiscardingStore extends MemoryStore {
-        @Override
-        public void insert(ByteString key, MessageLite value) {}
-
-        @Override
-        public void put(ByteString key, MessageLite value) {
-            // A leader compares the neighbours' evidence with this row.
-            if (Table.EPOCHS.containsKey(key)) {
-                super.put(key, value);
-            }
-        }
-
-        @Override
-        public void delete(ByteString key) {}
-
-        @Override
-        public void deferWrites(Runnable writer) {}
-    }
-
     private final class Leader extends SimulatedEnvironment {
         private final String domainId;
         private final Broker broker;
@@ -146,7 +152,10 @@ public final class SignalPathBenchmark {
         private final Deque<Frame> inbox = new ArrayDeque<>();
         private final Map<String, Session> sessions = new LinkedHashMap<>();
         private final long startNs = System.nanoTime();
-        private int dueRequestCount;
+        private final Deque<Runnable> dueCalls = new ArrayDeque<>();
+        private final SerializingStore store = new SerializingStore();
+        private final SerializingStore followerStore = new SerializingStore();
+        private long entryCount;
         private long elapsedNs;
         private long allocatedBytes;
         private long sentBytes;
@@ -163,10 +172,10 @@ public final class SignalPathBenchmark {
             broker = new Broker(
                     domainId,
                     config::build,
-                    new DiscardingStore(),
+                    store,
                     this,
                     BrokerOptions.DEFAULT.withMaxLiveReservations(Integer.MAX_VALUE));
-            follower = new Broker(domainId, config::build, new DiscardingStore(), this, BrokerOptions.DEFAULT);
+            follower = new Broker(domainId, config::build, followerStore, this, BrokerOptions.DEFAULT);
             follower.restore();
             broker.restore();
             broker.onLeadershipGained(1);
@@ -178,10 +187,13 @@ public final class SignalPathBenchmark {
             sentBytes = 0;
             loggedBytes = 0;
             followerNs = 0;
+            entryCount = 0;
+            followerStore.writtenBytes = 0;
+            followerStore.writtenRowCount = 0;
         }
 
         boolean hasWork() {
-            return dueRequestCount > 0 || !inbox.isEmpty() || broker.getUrgency() != Urgency.NONE;
+            return !dueCalls.isEmpty() || !inbox.isEmpty() || broker.getUrgency() != Urgency.NONE;
         }
 
         void measureWakeUp() throws IOException {
@@ -199,8 +211,10 @@ public final class SignalPathBenchmark {
         void measureFollower() {
             byte[] entry = entries.remove();
             loggedBytes += entry.length;
+            entryCount++;
             followerNs -= THREADS.getCurrentThreadCpuTime();
             follower.applyEntry(entry);
+            followerStore.writeBatchIfFull();
             followerNs += THREADS.getCurrentThreadCpuTime();
         }
 
@@ -213,9 +227,10 @@ public final class SignalPathBenchmark {
             if (broker.getUrgency() != Urgency.NONE) {
                 entries.add(broker.pollEntry());
                 broker.applyEntry(entries.getLast());
+                store.writeBatchIfFull();
             }
-            for (; dueRequestCount > 0; dueRequestCount--) {
-                reserve();
+            while (!dueCalls.isEmpty()) {
+                dueCalls.remove().run();
             }
             for (Frame frame = inbox.poll(); frame != null; frame = inbox.poll()) {
                 broker.onSignals(
@@ -242,22 +257,6 @@ public final class SignalPathBenchmark {
             broker.onNeighbourConnected(neighbourId);
         }
 
-        private void reserve() {
-            ReservationRequest request = ReservationRequest.newBuilder()
-                    .setSource("site-a")
-                    .setDestination("site-e")
-                    .setMbps(random.nextInt(1, 50))
-                    .setStartS(START_S + 300L * random.nextInt(12, 300))
-                    .setDurationS(300L * random.nextInt(2, 48))
-                    .build();
-            broker.reserve("sports-broadcaster", "kickoff-" + random.nextLong(1L << 62), request, reply -> {
-                if (reply instanceof Reply.Success<Reservation>(Reservation reservation)
-                        && reservation.getPhase() == Reservation.Phase.CONFIRMED) {
-                    confirmedCount++;
-                }
-            });
-        }
-
         @Override
         public long getMonotonicMs() {
             return (System.nanoTime() - startNs) / 1_000_000;
@@ -265,7 +264,7 @@ public final class SignalPathBenchmark {
 
         @Override
         public long getLocalTimeMs() {
-            return START_S * 1000 + getMonotonicMs();
+            return BenchmarkCall.START_S * 1000 + getMonotonicMs();
         }
 
         @Override
