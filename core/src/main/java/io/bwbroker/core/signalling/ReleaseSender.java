@@ -11,6 +11,7 @@ import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.ReleaseStatus;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
 import java.util.Collections;
@@ -49,7 +50,13 @@ record ReleaseSender(LeaderLog log, SignalSender sender) {
     }
 
     void sendReleased(LocalAttempt local, AttemptRecord credited) {
-        if (!credited.getAwaitsUpstreamRelease()) {
+        if (credited.getAwaitsUpstreamRelease()) {
+            return;
+        }
+        if (local.isOrigin() && !local.isLast() && ReleaseStatuses.getStatus(credited) == ReleaseStatus.SETTLED) {
+            // The released reservation joins the entry of the credit, and the client's answer waits for that.
+            sender.sendUpstream(local, Signal.Type.RELEASED);
+        } else {
             Signal.Builder answer = Disruptions.addDisruptions(
                             createSignal(Signal.Type.RELEASED, local), credited.getDisruptionsList())
                     .addAllReleaseTimesS(Billing.listReleaseTimesS(credited))
