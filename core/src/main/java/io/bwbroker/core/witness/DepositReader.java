@@ -10,8 +10,23 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Reads this domain's durable chunks into sealed batches. */
-record DepositReader(StoreReader reader, ReceiptSealer sealer) {
+final class DepositReader {
     private static final int TARGET_BATCH_BYTES = 160 << 10;
+
+    private final StoreReader reader;
+    private final ReceiptSealer sealer;
+
+    /** The witnesses that are current all need the same batch, and sealing it costs more than deriving it. */
+    private DepositBatch lastBatch = DepositBatch.getDefaultInstance();
+
+    DepositReader(StoreReader reader, ReceiptSealer sealer) {
+        this.reader = reader;
+        this.sealer = sealer;
+    }
+
+    ReceiptSealer getSealer() {
+        return sealer;
+    }
 
     /** Returns a visitor that seals chunks into {@code batch} until that is full. */
     static Predicate<DepositChunk> createCollector(DepositBatch.Builder batch, ReceiptSealer sealer) {
@@ -26,6 +41,11 @@ record DepositReader(StoreReader reader, ReceiptSealer sealer) {
 
     /** The batch may be empty. The chunks of one leadership have consecutive IDs, and the latest are in memory. */
     DepositBatch readResidentBatch(long afterId, long maxId) {
+        if (lastBatch.getPreviousId() == afterId
+                && lastBatch.getChunksCount() > 0
+                && lastBatch.getChunksList().getLast().getId() == maxId) {
+            return lastBatch;
+        }
         DepositBatch.Builder batch = DepositBatch.newBuilder().setPreviousId(afterId);
         Predicate<DepositChunk> collector = createCollector(batch, sealer);
         for (long id = afterId + 1; id <= maxId; id++) {
@@ -35,7 +55,8 @@ record DepositReader(StoreReader reader, ReceiptSealer sealer) {
                 break;
             }
         }
-        return batch.build();
+        lastBatch = batch.build();
+        return lastBatch;
     }
 
     /** Reads the chunks after {@code afterId} and after {@code skipped} in the background. */

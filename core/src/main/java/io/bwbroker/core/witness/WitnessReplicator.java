@@ -55,7 +55,7 @@ public final class WitnessReplicator implements DepositProgress {
                     .map(id -> neighbours.getEvidence(id).getLastDroppedDeposit())
                     .min(Comparator.comparingLong(DepositChunk::getId))
                     .filter(chunk -> chunk.getId() < durableId
-                            && deposits.sealer().hasSignedDeposit(chunk)
+                            && deposits.getSealer().hasSignedDeposit(chunk)
                             && neighbours.getFeatureLevels().hasLevel(witnessId, DepositStore.WINDOW_FEATURE_LEVEL))
                     .orElse(DepositChunk.getDefaultInstance());
         }
@@ -105,7 +105,7 @@ public final class WitnessReplicator implements DepositProgress {
         timeoutCheck = reader.scheduler().createPeriodicCheck(this::checkTimeouts);
         listeners.add(this::advanceDepositWaiters);
         reader.log().setDepositBarrier(action -> {
-            depositWaiters.add(new DepositWaiter(getLastId(), action));
+            depositWaiters.add(new DepositWaiter(readDurableId(), action));
             advanceDepositWaiters();
         });
     }
@@ -117,7 +117,13 @@ public final class WitnessReplicator implements DepositProgress {
     }
 
     @Override
-    public long getLastId() {
+    public long readDurableId() {
+        StateHeader stored = reader.store().get(Table.HEADER.getFirstKey(), StateHeader.parser());
+        return stored == null ? 0 : stored.getLastDepositId();
+    }
+
+    /** Also covers the entries that are closed and not yet durable. */
+    long getLastId() {
         return state.getHeaderView().getLastDepositId();
     }
 
@@ -172,8 +178,7 @@ public final class WitnessReplicator implements DepositProgress {
             sessionsByWitness.values().forEach(session -> session.scheduleBackfill(getLastId()));
         }
         if (durableId != getLastId()) {
-            StateHeader stored = reader.store().get(Table.HEADER.getFirstKey(), StateHeader.parser());
-            durableId = stored == null ? 0 : stored.getLastDepositId();
+            durableId = readDurableId();
             sessionsByWitness.values().forEach(WitnessSession::sendDeposits);
         }
     }

@@ -2,8 +2,8 @@ package io.bwbroker.core.origin.flow;
 
 /** How far the witnesses have stored this domain's deposits. */
 public interface DepositProgress {
-    /** Returns an ID that covers the deposit of every durable entry. */
-    long getLastId();
+    /** Returns the ID of the last chunk that a durable entry has deposited. */
+    long readDurableId();
 
     /** Returns whether no quorum has stored the deposits up to {@code id}, and a current witness lacks them. */
     boolean isAwaited(long id);

@@ -36,11 +36,10 @@ public final class PendingCalls {
         }
 
         public void complete(Reply<T> reply) {
-            long depositId = deposits.getLastId();
-            if (open
-                    && reply instanceof Reply.Success<T>(T value)
-                    && needsDeposit.test(value)
-                    && deposits.isAwaited(depositId)) {
+            long depositId = open && reply instanceof Reply.Success<T>(T value) && needsDeposit.test(value)
+                    ? deposits.readDurableId()
+                    : 0;
+            if (deposits.isAwaited(depositId)) {
                 leaveQueue();
                 releasePermit();
                 delayedAnswers.putIfAbsent(this, new DelayedAnswer(depositId, () -> sendReply(reply)));
