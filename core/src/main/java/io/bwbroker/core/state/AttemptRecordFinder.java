@@ -37,6 +37,10 @@ final class AttemptRecordFinder {
     /** Makes {@code commit} visible until it is durable. */
     void addPendingCommit(LedgerChange.Committed commit) {
         pendingCommits.put(commit.hold().getAttempt().getAttemptKey(), commit);
+        if (commit.hold().getExtension().hasReplacement()) {
+            // The release of the replaced allocation follows, and reads it.
+            addToCache(Projections.decodeAttemptRecord(commit.hold(), commit.commitRecord()));
+        }
     }
 
     void removePendingCommit(LedgerChange.Committed commit) {
@@ -75,7 +79,7 @@ final class AttemptRecordFinder {
         lookupFinished = false;
         LedgerChange.Committed pending = pendingCommits.get(attempt.getAttemptKey());
         if (pending != null) {
-            cacheResult(Projections.decodeAttemptRecord(pending.hold().getRecord(), pending.commitRecord()));
+            cacheResult(Projections.decodeAttemptRecord(pending.hold(), pending.commitRecord()));
         } else {
             ledger.findAttemptRecord(attempt, scheduler, resultCacher);
         }
@@ -85,7 +89,13 @@ final class AttemptRecordFinder {
     private void cacheResult(@Nullable AttemptRecord attemptRecord) {
         lookupFinished = true;
         result = attemptRecord;
-        if (attemptRecord != null && cache.findRow(attemptRecord.getHold().getAttempt()) == null) {
+        if (attemptRecord != null) {
+            addToCache(attemptRecord);
+        }
+    }
+
+    private void addToCache(AttemptRecord attemptRecord) {
+        if (cache.findRow(attemptRecord.getHold().getAttempt()) == null) {
             cache.addRow(attemptRecord.getHold().getAttempt(), attemptRecord);
         }
     }

@@ -17,13 +17,13 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,14 +49,19 @@ public final class OpenReservations {
             return List.of();
         }
         String customer = reservation.getCustomer();
-        return Stream.concat(
-                        Stream.concat(Stream.of(reservation.getFeedId()), reservation.getLockedFeedIdsList().stream())
-                                .filter(feedId -> !feedId.isEmpty())
-                                .map(feedId -> StoreKeys.createFeedKey(customer, feedId)),
-                        request.hasReplaces()
-                                ? Stream.of(StoreKeys.createReservationKey(customer, request.getReplaces()))
-                                : Stream.empty())
-                .toList();
+        List<ByteString> keys = new ArrayList<>();
+        if (!reservation.getFeedId().isEmpty()) {
+            keys.add(StoreKeys.createFeedKey(customer, reservation.getFeedId()));
+        }
+        for (String feedId : reservation.getLockedFeedIdsList()) {
+            if (!feedId.isEmpty() && !feedId.equals(reservation.getFeedId())) {
+                keys.add(StoreKeys.createFeedKey(customer, feedId));
+            }
+        }
+        if (request.hasReplaces()) {
+            keys.add(StoreKeys.createReservationKey(customer, request.getReplaces()));
+        }
+        return keys;
     }
 
     public Collection<Reservation> listAll() {

@@ -1,6 +1,7 @@
 package io.bwbroker.core.state;
 
-import com.google.common.collect.TreeBasedTable;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.store.KeyValueView;
@@ -8,6 +9,8 @@ import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Overlap;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -16,10 +19,14 @@ import java.util.List;
  */
 public final class OverlapTable {
     private final LinkTable links;
-    /** By the seq of the allocation, and then by that of the hold. */
-    private final TreeBasedTable<Long, Long, Overlap> byAllocation = TreeBasedTable.create();
-    /** The same overlaps, by the seq of the hold first. */
-    private final TreeBasedTable<Long, Long, Overlap> byHold = TreeBasedTable.create();
+    /** By the seq of the allocation, in the order of the holds. */
+    private final SetMultimap<Long, Overlap> byAllocation = MultimapBuilder.hashKeys()
+            .treeSetValues(Comparator.comparingLong(Overlap::getHoldSeq))
+            .build();
+    /** The same overlaps by the seq of the hold, in the order of the allocations. */
+    private final SetMultimap<Long, Overlap> byHold = MultimapBuilder.hashKeys()
+            .treeSetValues(Comparator.comparingLong(Overlap::getAllocationSeq))
+            .build();
 
     OverlapTable(LinkTable links) {
         this.links = links;
@@ -27,19 +34,23 @@ public final class OverlapTable {
 
     /** Returns the load that holds share with the allocation. */
     public List<Allocation> listSharedLoads(long allocationSeq) {
-        return listByAllocation(allocationSeq).stream()
-                .flatMap(overlap -> overlap.getLoadsList().stream())
-                .toList();
+        List<Allocation> loads = new ArrayList<>();
+        listByAllocation(allocationSeq).forEach(overlap -> loads.addAll(overlap.getLoadsList()));
+        return loads;
     }
 
     /** Returns a copy, the oldest hold first. */
     public List<Overlap> listByAllocation(long allocationSeq) {
-        return List.copyOf(byAllocation.row(allocationSeq).values());
+        return listOverlaps(byAllocation, allocationSeq);
     }
 
     /** Returns a copy. */
     public List<Overlap> listByHold(long holdSeq) {
-        return byHold.isEmpty() ? List.of() : List.copyOf(byHold.row(holdSeq).values());
+        return listOverlaps(byHold, holdSeq);
+    }
+
+    private static List<Overlap> listOverlaps(SetMultimap<Long, Overlap> index, long seq) {
+        return index.containsKey(seq) ? List.copyOf(index.get(seq)) : List.of();
     }
 
     /** Call {@link #subtractLoads} afterwards. */
@@ -64,13 +75,10 @@ public final class OverlapTable {
     void onHoldResolved(Hold hold, boolean committed, Transaction transaction) {
         if (hold.getOverlapsCount() > 0) {
             for (Overlap overlap : listByHold(hold.getDecision().getSeq())) {
-                deleteOverlap(overlap, transaction);
                 if (committed) {
-                    insertOverlap(
-                            overlap.toBuilder()
-                                    .setCommittedAttempt(hold.getAttempt())
-                                    .build(),
-                            transaction);
+                    commitOverlap(overlap, hold.getAttempt(), transaction);
+                } else {
+                    deleteOverlap(overlap, transaction);
                 }
             }
         }
@@ -93,6 +101,19 @@ public final class OverlapTable {
         transaction.insert(createKey(overlap), overlap);
     }
 
+    /** The total load stays as it is. */
+    private void commitOverlap(Overlap held, ByteString attempt, Transaction transaction) {
+        Overlap committed = held.toBuilder().setCommittedAttempt(attempt).build();
+        unindexOverlap(held);
+        indexOverlap(committed);
+        held.getLoadsList().forEach(load -> links.addLoad(load, 0, -1));
+        transaction.onRollback(() -> {
+            removeOverlap(committed);
+            addOverlap(held);
+        });
+        transaction.put(createKey(committed), committed);
+    }
+
     private void deleteOverlap(Overlap overlap, Transaction transaction) {
         removeOverlap(overlap);
         transaction.onRollback(() -> addOverlap(overlap));
@@ -105,13 +126,17 @@ public final class OverlapTable {
     }
 
     private void indexOverlap(Overlap overlap) {
-        byAllocation.put(overlap.getAllocationSeq(), overlap.getHoldSeq(), overlap);
-        byHold.put(overlap.getHoldSeq(), overlap.getAllocationSeq(), overlap);
+        byAllocation.put(overlap.getAllocationSeq(), overlap);
+        byHold.put(overlap.getHoldSeq(), overlap);
+    }
+
+    private void unindexOverlap(Overlap overlap) {
+        byAllocation.remove(overlap.getAllocationSeq(), overlap);
+        byHold.remove(overlap.getHoldSeq(), overlap);
     }
 
     private void removeOverlap(Overlap overlap) {
-        byAllocation.remove(overlap.getAllocationSeq(), overlap.getHoldSeq());
-        byHold.remove(overlap.getHoldSeq(), overlap.getAllocationSeq());
+        unindexOverlap(overlap);
         addLoads(overlap, 1);
     }
 

@@ -2,6 +2,9 @@ package io.bwbroker.core.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.proto.Feed;
+import io.bwbroker.proto.Reservation;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -35,14 +38,22 @@ final class RowCache {
         }
     }
 
-    /** Follows a write to the store, or a deletion if {@code row} is null. It adds no key. */
+    /** Follows a write to the store, or a deletion if {@code row} is null. It adds only the rows of a change, whose answer reads them again. */
     void updateRow(ByteString key, @Nullable MessageLite row) {
         MessageLite previous = rows.isEmpty() ? null : rows.remove(key);
         if (previous != null) {
             byteCount -= previous.getSerializedSize();
-            if (row != null) {
-                addRow(key, row);
-            }
         }
+        if (row != null && (previous != null || isPartOfChange(row))) {
+            addRow(key, row);
+        }
+    }
+
+    private static boolean isPartOfChange(MessageLite row) {
+        return row instanceof Feed
+                || (row instanceof Reservation reservation
+                        && Reservations.wasConfirmed(reservation)
+                        && !(reservation.getFeedId().isEmpty()
+                                && reservation.getGroupId().isEmpty()));
     }
 }

@@ -69,7 +69,10 @@ public final class Projections {
 
     /** Returns the attempt record as the commit left it. */
     public static AttemptRecord decodeAttemptRecord(ByteString holdRecord, ByteString commitRecord) {
-        LoggedHold hold = RecordCodec.decodeHoldRecord(holdRecord);
+        return decodeAttemptRecord(RecordCodec.decodeHoldRecord(holdRecord), commitRecord);
+    }
+
+    public static AttemptRecord decodeAttemptRecord(LoggedHold hold, ByteString commitRecord) {
         CommitRecord commit = RecordCodec.decodeCommitRecord(commitRecord).toCommitRecord();
         return AttemptRecord.newBuilder()
                 .setHold(removeOverlaps((commit.getPartsDropped() ? hold.dropParts() : hold).toHold()))
