@@ -45,6 +45,7 @@ final class SerializingStore extends MemoryStore {
     @Override
     public <T extends MessageLite> void scan(
             ByteString fromKey, ByteString toKey, Parser<T> parser, Predicate<T> visitor) {
+        runDeferredWriters();
         Comparator<ByteString> order = ByteString.unsignedLexicographicalComparator();
         for (ByteString key : Sets.union(bufferedRows.keySet(), serializedRows.keySet()).stream()
                 .filter(key -> order.compare(fromKey, key) <= 0 && order.compare(key, toKey) < 0)
@@ -88,12 +89,16 @@ final class SerializingStore extends MemoryStore {
     /** Call it between two entries. */
     void writeBatchIfFull() {
         if (bufferedBytes >= BATCH_BYTES) {
-            while (!deferredWriters.isEmpty()) {
-                deferredWriters.removeFirst().run();
-            }
+            runDeferredWriters();
             bufferedRows.forEach(this::writeRow);
             bufferedRows.clear();
             bufferedBytes = 0;
+        }
+    }
+
+    private void runDeferredWriters() {
+        while (!deferredWriters.isEmpty()) {
+            deferredWriters.removeFirst().run();
         }
     }
 

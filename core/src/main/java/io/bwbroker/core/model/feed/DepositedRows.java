@@ -1,6 +1,7 @@
 package io.bwbroker.core.model.feed;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Feed;
@@ -67,14 +68,13 @@ public final class DepositedRows {
     /** Omits from the attempt of {@code row} what the other fields repeat. DEFLATE cannot, because the tags between them differ. */
     public static Reservation packReservation(Reservation row) {
         Attempt attempt = RecordCodec.parseMessage(Attempt.parser(), row.getAttempt());
-        Reservation packed = row.toBuilder()
-                .setAttempt(Attempt.newBuilder()
-                        .setTerm(attempt.getTerm())
-                        .setSequence(attempt.getSequence())
-                        .build()
-                        .toByteString())
+        Attempt packed = Attempt.newBuilder()
+                .setTerm(attempt.getTerm())
+                .setSequence(attempt.getSequence())
                 .build();
-        return unpackReservation(packed).equals(row) ? packed : row;
+        return packed.getSerializedSize() > 0 && completeAttempt(packed, row).equals(row.getAttempt())
+                ? row.toBuilder().setAttempt(packed.toByteString()).build()
+                : row;
     }
 
     /** Reverses {@link #packReservation}. Every whole attempt has a domain. */
@@ -83,21 +83,23 @@ public final class DepositedRows {
         if (row.getAttempt().isEmpty() || attempt.getDomainsCount() > 0) {
             return row;
         }
-        return row.toBuilder()
-                .setAttempt(attempt.toBuilder()
-                        .addAllDomains(Lists.transform(row.getHopsList(), Hop::getDomain))
-                        .addAllLinks(row.getPathList())
-                        .setCustomer(row.getCustomer())
-                        .setRequestId(row.getRequestId())
-                        .setSource(row.getSource())
-                        .setDestination(row.getDestination())
-                        .setMbps(row.getMbps())
-                        .setStartS(row.getStartS())
-                        .setEndS(row.getEndS())
-                        .setArrivalMs(row.getArrivalMs())
-                        .build()
-                        .toByteString())
-                .build();
+        return row.toBuilder().setAttempt(completeAttempt(attempt, row)).build();
+    }
+
+    private static ByteString completeAttempt(Attempt packed, Reservation row) {
+        return packed.toBuilder()
+                .addAllDomains(Lists.transform(row.getHopsList(), Hop::getDomain))
+                .addAllLinks(row.getPathList())
+                .setCustomer(row.getCustomer())
+                .setRequestId(row.getRequestId())
+                .setSource(row.getSource())
+                .setDestination(row.getDestination())
+                .setMbps(row.getMbps())
+                .setStartS(row.getStartS())
+                .setEndS(row.getEndS())
+                .setArrivalMs(row.getArrivalMs())
+                .build()
+                .toByteString();
     }
 
     /** These lists depend on what the feed had at the time, and a recovery returns its reservations in another order. */

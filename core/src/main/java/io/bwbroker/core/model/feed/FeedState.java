@@ -1,5 +1,6 @@
 package io.bwbroker.core.model.feed;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -25,8 +26,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A feed with the present values of its reservations, by leg and start, and what follows from them. */
@@ -36,10 +37,11 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
         <T extends MessageLite> @Nullable T findRow(ByteString key, Parser<T> parser);
     }
 
+    private static final Comparator<Reservation> ORDER =
+            Comparator.comparing(Reservation::getLegId).thenComparingLong(Reservation::getStartS);
+
     public FeedState {
-        reservations = reservations.stream()
-                .sorted(Comparator.comparing(Reservation::getLegId).thenComparingLong(Reservation::getStartS))
-                .toList();
+        reservations = ImmutableList.sortedCopyOf(ORDER, reservations);
     }
 
     public FeedState(FeedStatus status) {
@@ -98,22 +100,25 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
 
     private static FeedState expandRow(RowReader reader, Feed feed) {
         String customer = feed.getCustomer();
-        List<Reservation> members = feed.getRequestIdsList().stream()
-                .map(id -> reader.findRow(StoreKeys.createReservationKey(customer, id), Reservation.parser()))
-                .filter(Objects::nonNull)
-                .toList();
-        Feed.Builder expanded = feed.toBuilder();
-        LegSegments.expandSegments(expanded.getIntentBuilder());
-        members.stream()
-                .filter(member -> member.getRequestId().equals(feed.getLabelledRequestId()))
-                .forEach(member -> expanded.clearLabelledRequestId()
-                        .putAllLabels(Requests.getEffective(member).getLabelsMap()));
+        List<Reservation> members = new ArrayList<>(feed.getRequestIdsCount());
+        Feed.Builder expanded = feed.toBuilder().setIntent(LegSegments.expandSegments(feed.getIntent()));
+        for (String requestId : feed.getRequestIdsList()) {
+            Reservation member =
+                    reader.findRow(StoreKeys.createReservationKey(customer, requestId), Reservation.parser());
+            if (member != null) {
+                members.add(member);
+                if (requestId.equals(feed.getLabelledRequestId())) {
+                    expanded.clearLabelledRequestId()
+                            .putAllLabels(Requests.getEffective(member).getLabelsMap());
+                }
+            }
+        }
         return new FeedState(expanded.build(), members);
     }
 
     /** Replaces the labels in {@code row}, which can be most of its size, by the ID of a reservation that has the same, and omits implied segments. */
     public void compactRow(Feed.Builder row) {
-        LegSegments.compactSegments(row.getIntentBuilder());
+        row.setIntent(LegSegments.compactSegments(row.getIntent()));
         reservations.stream()
                 .filter(member -> row.getLabelsCount() > 0
                         && Requests.getEffective(member).getLabelsMap().equals(row.getLabelsMap()))
@@ -161,21 +166,27 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
 
     /** Includes the recovered reservations that are still {@code COMMITTING}. No other reservation of a feed is in that phase. */
     public List<Reservation> listBooked() {
-        return reservations.stream().filter(Reservations::isUnreleased).toList();
+        return selectBooked(_ -> true);
     }
 
     public List<Reservation> listBooked(String legId) {
-        return reservations.stream()
-                .filter(reservation -> Reservations.isUnreleased(reservation)
-                        && reservation.getLegId().equals(legId))
-                .toList();
+        return selectBooked(reservation -> reservation.getLegId().equals(legId));
     }
 
     /** Returns the booked reservations that have not ended. */
     public List<Reservation> listLive(long nowS) {
-        return listBooked().stream()
-                .filter(reservation -> reservation.getEndS() > nowS)
-                .toList();
+        return selectBooked(reservation -> reservation.getEndS() > nowS);
+    }
+
+    /** A change selects dozens of times from a few reservations, for which a stream costs more than the selection. */
+    private List<Reservation> selectBooked(Predicate<Reservation> condition) {
+        List<Reservation> selected = new ArrayList<>(reservations.size());
+        for (Reservation reservation : reservations) {
+            if (Reservations.isUnreleased(reservation) && condition.test(reservation)) {
+                selected.add(reservation);
+            }
+        }
+        return selected;
     }
 
     /** Returns the last of {@code reservation} and the replacements that the origin has made of it, or null if that is released. */

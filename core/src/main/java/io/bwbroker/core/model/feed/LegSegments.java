@@ -1,5 +1,7 @@
 package io.bwbroker.core.model.feed;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.RangeSet;
@@ -12,9 +14,9 @@ import io.bwbroker.proto.FeedLeg;
 import io.bwbroker.proto.FeedSegment;
 import io.bwbroker.proto.FeedSegmentList;
 import io.bwbroker.proto.Reservation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -63,17 +65,21 @@ public final class LegSegments {
     }
 
     /** Omits the main time of each leg that has exactly the interval, as nearly all have. */
-    static void compactSegments(FeedIntent.Builder intent) {
-        for (String legId : hasSegments(intent) ? listLegIds(intent) : Set.<String>of()) {
-            List<FeedSegment> segments = listSegments(intent, legId);
+    static FeedIntent compactSegments(FeedIntent intent) {
+        if (!hasSegments(intent)) {
+            return intent;
+        }
+        FeedIntent.Builder compact = intent.toBuilder();
+        for (String legId : listLegIds(intent)) {
+            FeedSegmentList segments = intent.getSegmentsOrDefault(legId, FeedSegmentList.getDefaultInstance());
             List<FeedSegment> extraTime =
-                    segments.stream().filter(LegSegments::isExtraTime).toList();
-            if (!fillInterval(intent, extraTime).getEntriesList().equals(segments)) {
-                intent.putSegments(legId, intent.getSegmentsOrDefault(legId, FeedSegmentList.getDefaultInstance()));
+                    ImmutableList.copyOf(Iterables.filter(segments.getEntriesList(), LegSegments::isExtraTime));
+            if (!fillInterval(intent, extraTime).getEntriesList().equals(segments.getEntriesList())) {
+                compact.putSegments(legId, segments);
             } else if (extraTime.isEmpty() && !legId.isEmpty()) {
-                intent.removeSegments(legId);
+                compact.removeSegments(legId);
             } else {
-                intent.putSegments(
+                compact.putSegments(
                         legId,
                         FeedSegmentList.newBuilder()
                                 .addAllEntries(extraTime)
@@ -81,16 +87,22 @@ public final class LegSegments {
                                 .build());
             }
         }
+        return compact.build();
     }
 
     /** Undoes {@link #compactSegments}. */
-    static void expandSegments(FeedIntent.Builder intent) {
-        for (String legId : hasSegments(intent) ? listLegIds(intent) : Set.<String>of()) {
-            if (!intent.containsSegments(legId)
-                    || intent.getSegmentsOrThrow(legId).getFillsInterval()) {
-                intent.putSegments(legId, fillInterval(intent, listSegments(intent, legId)));
+    static FeedIntent expandSegments(FeedIntent intent) {
+        if (!hasSegments(intent)) {
+            return intent;
+        }
+        FeedIntent.Builder expanded = intent.toBuilder();
+        for (String legId : listLegIds(intent)) {
+            FeedSegmentList segments = intent.getSegmentsMap().get(legId);
+            if (segments == null || segments.getFillsInterval()) {
+                expanded.putSegments(legId, fillInterval(intent, listSegments(intent, legId)));
             }
         }
+        return expanded.build();
     }
 
     /** It runs on each read and write of a row, so it builds no {@link RangeMap}. */
@@ -160,11 +172,13 @@ public final class LegSegments {
 
     /** Returns the segments, clipped to {@code time}. */
     public List<FeedSegment> listWithin(Range<Long> time) {
-        return time.isEmpty()
-                ? List.of()
-                : segmentsByTime.subRangeMap(time).asMapOfRanges().entrySet().stream()
-                        .map(entry -> moveSegment(entry.getValue(), entry.getKey()))
-                        .toList();
+        return time.isEmpty() ? List.of() : listSegments(segmentsByTime.subRangeMap(time));
+    }
+
+    private static List<FeedSegment> listSegments(RangeMap<Long, FeedSegment> segments) {
+        List<FeedSegment> timed = new ArrayList<>();
+        segments.asMapOfRanges().forEach((time, segment) -> timed.add(moveSegment(segment, time)));
+        return timed;
     }
 
     public RangeSet<Long> getTime() {
@@ -180,7 +194,7 @@ public final class LegSegments {
 
     public FeedSegmentList toList() {
         return FeedSegmentList.newBuilder()
-                .addAllEntries(listWithin(Range.all()))
+                .addAllEntries(listSegments(segmentsByTime))
                 .build();
     }
 }

@@ -1,5 +1,6 @@
 package io.bwbroker.core.model.feed;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.ledger.Disruptions;
@@ -183,7 +184,8 @@ public final class Reservations {
     }
 
     public static Route getRoute(Reservation reservation) {
-        return new Route(reservation.getHopsList().stream().map(Hop::getDomain).toList(), reservation.getPathList());
+        return new Route(
+                List.copyOf(Lists.transform(reservation.getHopsList(), Hop::getDomain)), reservation.getPathList());
     }
 
     public static boolean overlap(Reservation first, Reservation second) {

@@ -52,6 +52,9 @@ public record Exclusions(Set<String> links, Set<String> domains, Set<Border> bor
     }
 
     private static <T> Set<T> addAll(Set<T> set, Collection<T> elements) {
+        if (elements.isEmpty()) {
+            return set;
+        }
         Set<T> result = new HashSet<>(set);
         result.addAll(elements);
         return result;

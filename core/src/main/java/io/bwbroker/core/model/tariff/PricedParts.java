@@ -33,7 +33,11 @@ public final class PricedParts {
     }
 
     public static BigInteger sumWeights(List<PricedPart> parts) {
-        return parts.stream().map(PricedParts::computeWeight).reduce(BigInteger.ZERO, BigInteger::add);
+        BigInteger weight = BigInteger.ZERO;
+        for (PricedPart part : parts) {
+            weight = weight.add(computeWeight(part));
+        }
+        return weight;
     }
 
     public static BigInteger computeWeight(PricedPart part) {
@@ -68,16 +72,20 @@ public final class PricedParts {
 
     /** Returns what {@code parts} have within {@code bounds}. */
     public static List<PricedPart> clipParts(List<PricedPart> parts, Block bounds) {
-        return parts.stream()
-                .map(part -> part.toBuilder()
-                        .clearBlocks()
-                        .addAllBlocks(part.getBlocksList().stream()
-                                .map(block -> intersectBlocks(block, bounds))
-                                .filter(PricedParts::hasArea)
-                                .toList())
-                        .build())
-                .filter(part -> part.getBlocksCount() > 0)
-                .toList();
+        List<PricedPart> clippedParts = new ArrayList<>(parts.size());
+        for (PricedPart part : parts) {
+            PricedPart.Builder clipped = part.toBuilder().clearBlocks();
+            for (Block block : part.getBlocksList()) {
+                Block common = intersectBlocks(block, bounds);
+                if (hasArea(common)) {
+                    clipped.addBlocks(common);
+                }
+            }
+            if (clipped.getBlocksCount() > 0) {
+                clippedParts.add(clipped.build());
+            }
+        }
+        return clippedParts;
     }
 
     /** The result can be empty. */

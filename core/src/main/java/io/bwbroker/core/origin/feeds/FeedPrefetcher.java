@@ -1,5 +1,6 @@
 package io.bwbroker.core.origin.feeds;
 
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.store.StoreKeys;
@@ -8,11 +9,14 @@ import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.Feed;
+import io.bwbroker.proto.Reservation;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** Loads reservations and their feeds off the state thread, a bounded number in each turn. */
 final class FeedPrefetcher {
@@ -34,12 +38,12 @@ final class FeedPrefetcher {
     }
 
     void prefetch(String customer, Collection<String> requestIds, Runnable task) {
-        prefetchFeeds(customer, requestIds, memberIds -> prefetchReservations(customer, memberIds.stream(), task));
+        prefetchFeeds(customer, requestIds, memberIds -> prefetchReservations(customer, memberIds, task));
     }
 
     void prefetch(String customer, Collection<String> requestIds, PendingCall<?> call, Runnable task) {
         prefetchFeeds(customer, requestIds, memberIds -> {
-            Consumer<Runnable> load = onLoaded -> prefetchReservations(customer, memberIds.stream(), onLoaded);
+            Consumer<Runnable> load = onLoaded -> prefetchReservations(customer, memberIds, onLoaded);
             if (memberIds.size() > MAX_SMALL_LOAD_COUNT) {
                 largeLoads.submitLoad(customer, call, load, task);
             } else {
@@ -50,26 +54,31 @@ final class FeedPrefetcher {
 
     /** Passes on the request IDs that the rows of the feeds list. */
     private void prefetchFeeds(String customer, Collection<String> requestIds, Consumer<List<String>> handler) {
-        prefetchReservations(customer, requestIds.stream(), () -> {
-            List<ByteString> feedKeys = feeds.listReservations(customer, requestIds).stream()
-                    .map(member -> StoreKeys.createFeedKey(customer, Reservations.getFeedId(member)))
-                    .distinct()
-                    .toList();
-            prefetchKeys(
-                    feedKeys.iterator(),
-                    () -> handler.accept(feedKeys.stream()
-                            .flatMap(key -> Stream.ofNullable(log.find(key, Feed.parser())))
-                            .flatMap(feed -> feed.getRequestIdsList().stream())
-                            .toList()));
+        prefetchReservations(customer, requestIds, () -> {
+            Set<ByteString> feedKeys = new LinkedHashSet<>();
+            for (Reservation member : feeds.listReservations(customer, requestIds)) {
+                feedKeys.add(StoreKeys.createFeedKey(customer, Reservations.getFeedId(member)));
+            }
+            prefetchKeys(feedKeys.iterator(), () -> handler.accept(listMemberIds(feedKeys)));
         });
     }
 
-    private void prefetchReservations(String customer, Stream<String> requestIds, Runnable task) {
+    private List<String> listMemberIds(Set<ByteString> feedKeys) {
+        List<String> memberIds = new ArrayList<>();
+        for (ByteString key : feedKeys) {
+            Feed feed = log.find(key, Feed.parser());
+            if (feed != null) {
+                memberIds.addAll(feed.getRequestIdsList());
+            }
+        }
+        return memberIds;
+    }
+
+    private void prefetchReservations(String customer, Collection<String> requestIds, Runnable task) {
         prefetchKeys(
-                requestIds
-                        .map(requestId -> StoreKeys.createReservationKey(customer, requestId))
-                        .toList()
-                        .iterator(),
+                Iterators.transform(
+                        List.copyOf(requestIds).iterator(),
+                        requestId -> StoreKeys.createReservationKey(customer, requestId)),
                 task);
     }
 

@@ -28,13 +28,13 @@ import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,9 +118,14 @@ public final class Feeds implements FeedStore {
     /** Omits those that this origin does not have. */
     @Override
     public List<Reservation> listReservations(String customer, Collection<String> requestIds) {
-        return requestIds.stream()
-                .flatMap(requestId -> Stream.ofNullable(findReservation(customer, requestId)))
-                .toList();
+        List<Reservation> reservations = new ArrayList<>(requestIds.size());
+        for (String requestId : requestIds) {
+            Reservation reservation = findReservation(customer, requestId);
+            if (reservation != null) {
+                reservations.add(reservation);
+            }
+        }
+        return reservations;
     }
 
     @Override

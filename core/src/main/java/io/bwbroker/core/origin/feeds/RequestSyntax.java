@@ -41,7 +41,7 @@ public final class RequestSyntax {
             checkExtension(request);
         } else if (request.hasReplaces()) {
             Identifiers.checkRequestId("replaces", request.getReplaces());
-            checkRange("mbps", request.hasMbps() ? request.getMbps() : 1, 1, Limits.MAX_MBPS);
+            checkPositive("mbps", request.hasMbps(), request.getMbps(), Limits.MAX_MBPS);
         } else {
             checkPresent("source", request.hasSource());
             checkPresent("destination", request.hasDestination());
@@ -79,28 +79,23 @@ public final class RequestSyntax {
     /** As {@link #normalize}, for a revision. */
     public static FeedRevision normalizeRevision(FeedRevision revision) {
         checkLabels(revision.getLabels().getValuesMap());
-        revision.getAllFields().forEach((field, value) -> {
-            String name = field.getName();
-            switch (name) {
-                case "source", "destination", "backup_source", "backup_destination" ->
-                    Identifiers.checkName(name, (String) value);
-                case "revision_id" -> Identifiers.checkRequestId(name, (String) value);
-                case "mbps", "backup_mbps" -> checkRange(name, (Long) value, 1, Limits.MAX_MBPS);
-                case "duration_s", "extend_s" -> checkRange(name, (Long) value, 1, Limits.MAX_DURATION_S);
-                case "max_price_micros", "max_total_micros" -> checkRange(name, (Long) value, 0, Long.MAX_VALUE);
-                case "reroute_percent" -> checkRange(name, (Integer) value, 0, MAX_REROUTE_PERCENT);
-                default -> {}
-            }
-            if (revision.getClearedFieldsList().contains(name)
-                    || (revision.getRelease()
-                            && !name.equals("release")
-                            && !name.equals("revision_id")
-                            && !name.startsWith("expected_"))) {
-                throw new InvalidInputException(
-                        revision.getRelease() ? "release" : "clear",
-                        "cannot be combined with a value of " + JSON_NAMES.getOrDefault(name, name));
-            }
-        });
+        checkSite("source", revision.hasSource(), revision.getSource());
+        checkSite("destination", revision.hasDestination(), revision.getDestination());
+        checkSite("backup_source", revision.hasBackupSource(), revision.getBackupSource());
+        checkSite("backup_destination", revision.hasBackupDestination(), revision.getBackupDestination());
+        checkPositive("duration_s", revision.hasDurationS(), revision.getDurationS(), Limits.MAX_DURATION_S);
+        checkPositive("extend_s", revision.hasExtendS(), revision.getExtendS(), Limits.MAX_DURATION_S);
+        checkPositive("mbps", revision.hasMbps(), revision.getMbps(), Limits.MAX_MBPS);
+        checkPositive("backup_mbps", revision.hasBackupMbps(), revision.getBackupMbps(), Limits.MAX_MBPS);
+        checkRange("max_price_micros", revision.getMaxPriceMicros(), 0, Long.MAX_VALUE);
+        checkRange("max_total_micros", revision.getMaxTotalMicros(), 0, Long.MAX_VALUE);
+        checkRange("reroute_percent", revision.getReroutePercent(), 0, MAX_REROUTE_PERCENT);
+        if (revision.hasRevisionId()) {
+            Identifiers.checkRequestId("revision_id", revision.getRevisionId());
+        }
+        if (revision.getRelease() || revision.getClearedFieldsCount() > 0) {
+            revision.getAllFields().keySet().forEach(field -> checkCombination(revision, field.getName()));
+        }
         if (!CLEARABLE_FIELDS.containsAll(revision.getClearedFieldsList())) {
             throw new InvalidInputException("clear", "may name only " + String.join(", ", CLEARABLE_FIELDS));
         }
@@ -117,6 +112,29 @@ public final class RequestSyntax {
                         .setDurationS(computeDurationS(revision.getStartS(), revision.getEndS()))
                         .build()
                 : revision;
+    }
+
+    private static void checkSite(String field, boolean present, String site) {
+        if (present) {
+            Identifiers.checkName(field, site);
+        }
+    }
+
+    private static void checkPositive(String field, boolean present, long value, long maxValue) {
+        checkRange(field, present ? value : 1, 1, maxValue);
+    }
+
+    /** {@code revision} has a value of the field {@code name}. */
+    private static void checkCombination(FeedRevision revision, String name) {
+        if (revision.getClearedFieldsList().contains(name)
+                || (revision.getRelease()
+                        && !name.equals("release")
+                        && !name.equals("revision_id")
+                        && !name.startsWith("expected_"))) {
+            throw new InvalidInputException(
+                    revision.getRelease() ? "release" : "clear",
+                    "cannot be combined with a value of " + JSON_NAMES.getOrDefault(name, name));
+        }
     }
 
     /** Generated clients send an empty list for a list that was not set. */
