@@ -20,6 +20,7 @@ import io.bwbroker.proto.Termination;
 import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.FederationSpec;
+import io.bwbroker.simulation.federation.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -247,14 +248,76 @@ class DepositContentTest {
         assertThat(listEvents()).containsExactlyElementsOf(expected);
     }
 
+    /** The feed's only reservation is released at its end, so the link's owner has no notice to repeat. */
+    @ParameterizedTest
+    @CsvSource({"false, a", "false, b", "true, a", "true, b"})
+    void extensionRestoresAFeedThatHadEndedImpaired(boolean backupHasFeed, String lateNeighbourId) {
+        Snapshot backup = scenario.createSnapshot("d0");
+        long startS = Scheduler.EPOCH_MS / 1000;
+        deposits.reserve(
+                        "feed",
+                        createRequest("z", 1_000)
+                                .setStartS(startS)
+                                .setDurationS(30)
+                                .setPath(createPath("a")))
+                .getValue();
+        if (backupHasFeed) {
+            backup = scenario.createSnapshot("d0");
+        }
+        declareOutage("z", FederationSpec.getDestination("z"), startS, startS + 30);
+        scenario.runForMs(40_000);
+
+        restoreOrigin(backup, lateNeighbourId);
+        deposits.reviseFeed("feed", "extra", FeedRevision.newBuilder().setExtendS(600))
+                .getValue();
+
+        assertThat(listOutageEventTypes()).containsExactly("IMPAIRED", "RESTORED");
+    }
+
+    /** The repair crosses b, so its {@code RESTORED} can return before the {@code IMPAIRED} of the terminated reservation. */
+    @ParameterizedTest
+    @CsvSource({"false, a", "false, b", "true, a", "true, b"})
+    void repairRestoresAFeedThatWasTerminatedWhileImpaired(boolean repairsBeforeLoss, String lateNeighbourId) {
+        Snapshot backup = scenario.createSnapshot("d0");
+        deposits.reserve("feed", createRequest("z", 1_000).setPath(createPath("a")));
+        deposits.reviseFeed("feed", "extra", FeedRevision.newBuilder().setExtendS(600))
+                .getValue();
+        declareOutage("z", FederationSpec.getDestination("z"), START_S, START_S + 60);
+        String reservationId = CheckedClient.getReservationId("d0", "feed");
+        deposits.<Termination>callBroker(
+                "a", (broker, callback) -> broker.terminate("operator", reservationId, "unpaid", callback));
+        deposits.<Boolean>callBroker("z", (broker, callback) -> broker.withdrawOutage("operator", "cut", callback));
+        FeedRevision.Builder repair = FeedRevision.newBuilder().setPath(createPath("b"));
+        if (repairsBeforeLoss) {
+            deposits.reviseFeed("feed", "repair", repair).getValue();
+        }
+
+        restoreOrigin(backup, lateNeighbourId);
+        deposits.reviseFeed("feed", "repair", repair).getValue();
+        scenario.runForMs(5_000);
+
+        assertThat(listOutageEventTypes()).containsOnlyOnce("IMPAIRED").endsWith("RESTORED");
+    }
+
+    private List<String> listOutageEventTypes() {
+        return listEvents().stream()
+                .map(event -> event.substring(0, event.indexOf(' ')))
+                .filter(type -> type.equals("IMPAIRED") || type.equals("RESTORED"))
+                .toList();
+    }
+
     private void declareOutage(String linkId) {
+        declareOutage(linkId, linkId, START_S, START_S + 3_600);
+    }
+
+    private void declareOutage(String ownerId, String linkId, long startS, long endS) {
         Outage outage = Outage.newBuilder()
                 .setId("cut")
                 .setLink(linkId)
-                .setStartS(START_S)
-                .setEndS(START_S + 3_600)
+                .setStartS(startS)
+                .setEndS(endS)
                 .build();
-        deposits.<Outage>callBroker(linkId, (broker, callback) -> broker.putOutage("operator", outage, callback));
+        deposits.<Outage>callBroker(ownerId, (broker, callback) -> broker.putOutage("operator", outage, callback));
         scenario.runForMs(3_000);
     }
 

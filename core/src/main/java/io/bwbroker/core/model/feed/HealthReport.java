@@ -59,16 +59,27 @@ public final class HealthReport {
                             Maps.filterKeys(state.feed().getRefusedReroutesMap(), candidateIds::contains));
         }
         OptionalLong dueS = uncertain ? OptionalLong.of(0) : findDueS(state, health, nowS);
+        setDueS(feed, dueS);
+        return record.setFeed(feed.setReportedHealth(health));
+    }
+
+    /** Records in {@code feed} that a recovery has published {@code impairment} again. The origin's next pass reports its health. */
+    public static void addImpairment(Feed.Builder feed, Event impairment) {
+        feed.setReportedOutage(
+                Disruption.newBuilder().setDomain(impairment.getDomain()).setLink(impairment.getLink()));
+        setDueS(feed, OptionalLong.of(0));
+    }
+
+    private static void setDueS(Feed.Builder feed, OptionalLong dueS) {
         if (dueS.isPresent() && !feed.hasWatch()) {
             feed.setWatch(FeedWatch.newBuilder()
-                    .setStartS(state.getIntent().getStartS())
+                    .setStartS(feed.getIntent().getStartS())
                     .setCustomer(feed.getCustomer())
                     .setFeedId(feed.getFeedId()));
         }
         if (feed.hasWatch()) {
             dueS.ifPresentOrElse(feed.getWatchBuilder()::setDueS, feed.getWatchBuilder()::clearDueS);
         }
-        return record.setFeed(feed.setReportedHealth(health));
     }
 
     /** A reroute or a pending release is due at once. Otherwise the end of an outage or of a gap changes the health, and the end of a disrupted reservation earns the credit. */

@@ -3,19 +3,23 @@ package io.bwbroker.core.origin.feeds;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.feed.Deposits;
+import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.HealthReport;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.DepositedRow;
-import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Event;
+import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.OutageEvents;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.StateHeader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Publishes the deposited events {@code IMPAIRED} and {@code RESTORED} again, after the event {@code CONFIRMED} of the reservation that
@@ -57,25 +61,7 @@ public record OutageEventRebuilder(LeaderLog log) {
     public void addEvents(LogRecord.Builder record) {
         for (Reservation row :
                 Iterables.concat(record.getRelatedReservationsList(), List.of(record.getReservation()))) {
-            DepositedRow deposited = getRow(row.getCustomer(), row.getRequestId());
-            if (addDueEvents(row, deposited.toBuilder(), record)) {
-                reportOutageIfUnrestored(
-                        row, deposited.getOutageEvents().getEventsList().getLast(), record);
-            }
-        }
-    }
-
-    /** If no deposit has the events of the replacement of {@code replaced}, its confirmation must follow {@code lastEvent} with {@code RESTORED}. */
-    private void reportOutageIfUnrestored(Reservation replaced, Event lastEvent, LogRecord.Builder record) {
-        if (record.hasFeed()
-                && !isRestoration(lastEvent)
-                && !replaced.getReplacedBy().isEmpty()
-                && getRow(replaced.getCustomer(), replaced.getReplacedBy()).getDepositId() == 0) {
-            record.getFeedBuilder()
-                    .getFeedBuilder()
-                    .setReportedOutage(Disruption.newBuilder()
-                            .setDomain(lastEvent.getDomain())
-                            .setLink(lastEvent.getLink()));
+            addDueEvents(row, getRow(row.getCustomer(), row.getRequestId()).toBuilder(), record);
         }
     }
 
@@ -88,7 +74,7 @@ public record OutageEventRebuilder(LeaderLog log) {
     }
 
     /** Moves the events that can follow {@code reservation} from {@code row} to {@code record}, and returns whether there are any. */
-    private static boolean addDueEvents(Reservation reservation, DepositedRow.Builder row, LogRecord.Builder record) {
+    private boolean addDueEvents(Reservation reservation, DepositedRow.Builder row, LogRecord.Builder record) {
         OutageEvents pending = row.getOutageEvents();
         List<Event> events = pending.getEventsList();
         int dueCount = !Reservations.wasConfirmed(reservation)
@@ -98,8 +84,38 @@ public record OutageEventRebuilder(LeaderLog log) {
             record.addUnreportedEvents(pending.toBuilder().clearEvents().addAllEvents(events.subList(0, dueCount)))
                     .addEventRows(row.setOutageEvents(
                             pending.toBuilder().clearEvents().addAllEvents(events.subList(dueCount, events.size()))));
+            Event lastEvent = events.get(dueCount - 1);
+            if (!isRestoration(lastEvent) && !hasLaterRestoration(reservation, row.getDepositId())) {
+                addImpairment(reservation, lastEvent, record);
+            }
         }
         return dueCount > 0;
+    }
+
+    /** Returns whether another reservation of the feed of {@code released} has an unpublished {@code RESTORED} from {@code depositId} or later. */
+    private boolean hasLaterRestoration(Reservation released, long depositId) {
+        Feed deposited = Deposits.getRow(log::find, createFeedKey(released)).getFeed();
+        return Stream.concat(Stream.of(released.getReplacedBy()), deposited.getRequestIdsList().stream())
+                .filter(requestId -> !requestId.isEmpty() && !requestId.equals(released.getRequestId()))
+                .map(requestId -> getRow(released.getCustomer(), requestId))
+                .anyMatch(row -> row.getDepositId() >= depositId
+                        && row.getOutageEvents().getEventsList().stream()
+                                .anyMatch(OutageEventRebuilder::isRestoration));
+    }
+
+    /** No owner repeats a notice for {@code released}, so {@code record} tells its feed that {@code RESTORED} must follow {@code impairment}. */
+    private void addImpairment(Reservation released, Event impairment, LogRecord.Builder record) {
+        if (!record.getFeed().hasFeed()) {
+            record.getFeedBuilder()
+                    .setFeed(Objects.requireNonNullElseGet(
+                            log.find(createFeedKey(released), Feed.parser()),
+                            () -> FeedState.deriveFrom(released).feed()));
+        }
+        HealthReport.addImpairment(record.getFeedBuilder().getFeedBuilder(), impairment);
+    }
+
+    private static ByteString createFeedKey(Reservation member) {
+        return StoreKeys.createFeedKey(member.getCustomer(), Reservations.getFeedId(member));
     }
 
     /** The end of an outage has restored the feed. Returns the reservation that it had impaired, or the empty string. */
