@@ -7,10 +7,11 @@
 #endif
 #define MAY_SEND_COMMIT (LEADER(0, a) == CHARGED && HAS_DURABLE_HOLD)
 
+/* The answer waits for the confirmation, which follows the decision in the log. A rollback may lose the former alone. */
 #ifdef WITHOUT_DURABLE_DECISION
-#define MAY_CONFIRM (LEADER(0, a) == CHARGED)
+#define MAY_ANSWER_CONFIRMED true
 #else
-#define MAY_CONFIRM (DURABLE(0, a) == CHARGED)
+#define MAY_ANSWER_CONFIRMED IS_DECIDED(durable_phase)
 #endif
 
 #ifdef WITHOUT_ATTEMPT_RECOVERY
@@ -80,7 +81,7 @@ inline take_over_origin() {
 }
 
 inline answer_client() {
-    saw_confirmed = saw_confirmed || leader_phase == CONFIRMED;
+    saw_confirmed = saw_confirmed || (leader_phase == CONFIRMED && MAY_ANSWER_CONFIRMED);
     saw_refused = saw_refused || ANSWERED_PHASE == REJECTED;
     if
     :: (ANSWERED_PHASE == UNDECIDED || ANSWERED_PHASE == COMMITTING) && leader_phase <= COMMITTING && MAY_ANSWER_PENDING ->
@@ -108,7 +109,7 @@ inline run_origin_action() {
         leader_phase = COMMITTING;
         active_attempt = NO_ATTEMPT;
         is_inherited = false
-    :: action == ON_COMMITTED && leader_phase == COMMITTING && MAY_CONFIRM && WAS_SENT(1, a, COMMITTED) ->
+    :: action == ON_COMMITTED && leader_phase == COMMITTING && LEADER(0, a) == CHARGED && WAS_SENT(1, a, COMMITTED) ->
         leader_phase = CONFIRMED
     :: action == RETRANSMIT && a == active_attempt -> SEND(1, a, (is_inherited -> RECOVER : HOLD))
     :: action == RETRANSMIT && leader_phase == COMMITTING && MAY_SEND_COMMIT && RESENDS_COMMIT -> SEND(1, a, COMMIT)

@@ -2,6 +2,8 @@ package io.bwbroker.core.api;
 
 /** What the replication layer drives. Every method is called on the state thread. */
 public interface StateMachine {
+    long NO_DEADLINE = Long.MAX_VALUE;
+
     /** How soon the leader's unproposed records must enter the log. */
     enum Urgency {
         /** There is nothing to propose. */
@@ -41,6 +43,14 @@ public interface StateMachine {
     void onLeadershipLost();
 
     Urgency getUrgency();
+
+    /**
+     * Returns the Unix time at which the next entry is due if no request's last record may be proposed more than {@code
+     * budgetMs} after the request's arrival, or {@link #NO_DEADLINE}.
+     */
+    default long getDeadlineMs(int budgetMs) {
+        return NO_DEADLINE;
+    }
 
     /**
      * Returns the next entry to append, of at most 4 MiB. Requires an urgency other than {@code NONE}. The caller

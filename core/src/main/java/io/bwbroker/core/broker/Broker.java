@@ -288,6 +288,11 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     }
 
     @Override
+    public long getDeadlineMs(int budgetMs) {
+        return leadership == null ? NO_DEADLINE : leadership.log.getDeadlineMs(budgetMs);
+    }
+
+    @Override
     public byte[] pollEntry() {
         return Objects.requireNonNull(leadership, "not the leader").log.pollEntry();
     }

@@ -12,6 +12,7 @@ import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.PendingEntry;
+import io.bwbroker.core.state.SetupRound;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
@@ -114,7 +115,9 @@ record CommitHandler(
             commit = commit.withPartsDropped();
         }
         participation.entry = log.append(decided == null ? commit : commit.withDecided(decided));
-        participation.entry.markAwaited();
+        if (awaitsOwnRecord(participation.local)) {
+            participation.entry.markAwaited(SetupRound.COMMIT, participation.local.getArrivalMs());
+        }
         if (decided != null && !decided.getGroupId().isEmpty()) {
             // A later leader cannot derive a group's decision from the holds of one member, so COMMIT waits for it.
             participation.holdEntry = participation.entry;
@@ -171,9 +174,23 @@ record CommitHandler(
         Participation participation = findCommitted(local);
         if (participation != null) {
             participations.remove(local);
-            participation.entry.runWhenDurable(() -> sender.sendCommitted(local));
+            if (awaitsOwnRecord(local)) {
+                participation.entry.runWhenDurable(() -> sender.sendCommitted(local));
+            } else {
+                sender.sendCommitted(local);
+            }
         }
     }
+
+    /**
+     * An origin that hears {@code COMMITTED} from its neighbour confirms at once. Every answer waits for that record, which
+     * follows the decision in the same log, so the decision needs no entry of its own.
+     */
+    private static boolean awaitsOwnRecord(LocalAttempt local) {
+        return !local.isOrigin() || local.isLast() || EXPERIMENT_NO_D;
+    }
+
+    private static final boolean EXPERIMENT_NO_D = Boolean.getBoolean("bwbroker.x.noD");
 
     /** Only the vote of an earlier leader, or an earlier vote of this one, needs its MAC computed again. */
     private Vote getVote(Participation participation, OfferList offers, boolean partsDropped) {

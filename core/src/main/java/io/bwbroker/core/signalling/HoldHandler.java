@@ -14,6 +14,7 @@ import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.OverlapTable;
 import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.core.state.SetupRound;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Hold;
@@ -243,7 +244,7 @@ final class HoldHandler {
 
         // The decision of a path of one domain follows at once, in the same entry.
         if (local.getDomainCount() > 1) {
-            entry.markAwaited();
+            entry.markAwaited(SetupRound.HOLD, local.getArrivalMs());
         }
         Participation participation = participations.add(receipts.updateOriginReceipt(local, hold), hold, entry);
         participation.revocable = true;

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.StateMachine;
 import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.core.model.codec.AttemptKey;
 import io.bwbroker.core.model.codec.DecodedAttempt;
@@ -279,6 +280,12 @@ public final class LeaderLog {
             return Urgency.FULL;
         }
         return first.isAwaited() ? Urgency.AWAITED : Urgency.DEFERRED;
+    }
+
+    /** As {@link StateMachine#getDeadlineMs}. */
+    public long getDeadlineMs(int budgetMs) {
+        PendingEntry first = unproposedEntries.peekFirst();
+        return first == null ? StateMachine.NO_DEADLINE : first.getDeadlineMs(budgetMs);
     }
 
     public byte[] pollEntry() {

@@ -2,10 +2,12 @@ package io.bwbroker.core.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.bwbroker.core.api.StateMachine;
 import io.bwbroker.core.model.ledger.Ledger;
 import io.bwbroker.core.model.ledger.LedgerChange;
 import io.bwbroker.core.model.store.KeyValueStore;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +24,8 @@ public final class PendingEntry implements Transaction {
     /** A null value is a delete. A {@code visible} row is in {@code pendingRows}. */
     private record Write(ByteString key, @Nullable MessageLite value, Kind kind, boolean visible) {}
 
+    private static final SetupRound[] ROUNDS = SetupRound.values();
+
     private final Map<ByteString, MessageLite> pendingRows;
     private final List<Draft> watchedDrafts;
     private final AttemptRecordFinder attemptRecords;
@@ -32,6 +36,7 @@ public final class PendingEntry implements Transaction {
 
     private final List<Runnable> rollbackActions = new ArrayList<>();
     private final List<Runnable> durableActions = new ArrayList<>();
+    private final Map<SetupRound, Long> earliestArrivalsMs = new EnumMap<>(SetupRound.class);
     /** Set from the last record until the proposal. */
     private byte @Nullable [] serialized;
 
@@ -60,6 +65,12 @@ public final class PendingEntry implements Transaction {
     /** Asks for prompt replication. An entry that nobody awaits waits briefly for one that is. */
     public void markAwaited() {
         awaited = true;
+    }
+
+    /** As {@link #markAwaited()}, and makes the entry due when {@code round} of a request that arrived at {@code arrivalMs} is. */
+    public void markAwaited(SetupRound round, long arrivalMs) {
+        awaited = true;
+        earliestArrivalsMs.merge(round, arrivalMs, Math::min);
     }
 
     /** The entry decides a member of a group that crosses no border, and that only its deposit could therefore return. */
@@ -131,6 +142,17 @@ public final class PendingEntry implements Transaction {
 
     boolean isAwaited() {
         return awaited;
+    }
+
+    long getDeadlineMs(int budgetMs) {
+        long deadlineMs = StateMachine.NO_DEADLINE;
+        for (SetupRound round : ROUNDS) {
+            Long arrivalMs = earliestArrivalsMs.get(round);
+            if (arrivalMs != null) {
+                deadlineMs = Math.min(deadlineMs, arrivalMs + (budgetMs * round.budgetPercent + 50) / 100);
+            }
+        }
+        return deadlineMs;
     }
 
     void setSerialized(byte[] logEntry) {

@@ -2,17 +2,18 @@ package io.bwbroker.raft.replica;
 
 import io.bwbroker.core.api.StateMachine;
 import io.bwbroker.raft.log.DurableRaftLog;
-import java.util.function.IntSupplier;
 import org.apache.kafka.raft.QuorumState;
 
 /** Tells the state machine when it has leadership, and paces its entries. */
 final class EntryProposer {
     private static final int NOT_LEADING = -1;
+    private static final long NO_ROUND = -1;
+    private static final int AVERAGED_ROUND_COUNT = 32;
 
     /** A full entry gains nothing by waiting for the one in flight. Together they still fit in the log's cache. */
     private static final int EXTRA_FULL_ENTRY_COUNT = 2;
 
-    private final IntSupplier processorLoadPercent;
+    private final ReplicaEnvironment environment;
     private final ReplicaOptions options;
     private final ReplicaClock clock;
     private final DurableRaftLog log;
@@ -22,24 +23,36 @@ final class EntryProposer {
 
     private int leadingTerm = NOT_LEADING;
 
-    /** The highest urgency of the unproposed records, and when they are due. */
+    /** What the state machine had reported when {@link #proposalTimeMs} was computed. */
     private StateMachine.Urgency scheduledUrgency = StateMachine.Urgency.NONE;
+
+    private long scheduledDeadlineMs = StateMachine.NO_DEADLINE;
+
+    /** No deadline moves the proposal before this time. */
+    private long earliestTimeMs;
 
     private long proposalTimeMs = Long.MAX_VALUE;
 
+    /** When the latest entry was proposed, until it is applied. */
+    private long roundStartMs = NO_ROUND;
+
+    /** A moving average of the time from an entry's proposal until it is applied. */
+    private double roundMs;
+
+    private int budgetMs;
     private int pacingDelayMs;
     private long readIntervalNanos;
     private long proposedEntryCount;
 
     EntryProposer(
-            IntSupplier processorLoadPercent,
+            ReplicaEnvironment environment,
             ReplicaOptions options,
             ReplicaClock clock,
             DurableRaftLog log,
             RaftEngine engine,
             EntryApplier applier,
             StateMachine stateMachine) {
-        this.processorLoadPercent = processorLoadPercent;
+        this.environment = environment;
         this.options = options;
         this.clock = clock;
         this.log = log;
@@ -65,6 +78,7 @@ final class EntryProposer {
         QuorumState quorum = engine.getQuorum();
         if (isLeading() && (!quorum.isLeader() || quorum.epoch() != leadingTerm)) {
             leadingTerm = NOT_LEADING;
+            roundStartMs = NO_ROUND;
             clearSchedule();
             applier.clearProposals();
             stateMachine.onLeadershipLost();
@@ -75,7 +89,13 @@ final class EntryProposer {
         }
     }
 
-    /** Returns the delay from {@code nowMs} until an entry is due. Call it whenever the urgency has changed. */
+    /** Returns whether the unproposed records may be due earlier than {@link #scheduleEntry} has last returned. */
+    boolean isScheduleOutdated() {
+        return stateMachine.getUrgency() != scheduledUrgency
+                || stateMachine.getDeadlineMs(budgetMs) < scheduledDeadlineMs;
+    }
+
+    /** Returns the delay from {@code nowMs} until an entry is due. */
     long scheduleEntry(long nowMs) {
         StateMachine.Urgency urgency = stateMachine.getUrgency();
         if (!isLeading() || urgency == StateMachine.Urgency.NONE) {
@@ -84,7 +104,10 @@ final class EntryProposer {
         }
         if (urgency != scheduledUrgency) {
             scheduledUrgency = urgency;
-            pacingDelayMs = Pacer.computeEntryDelayMs(processorLoadPercent.getAsInt(), options);
+            pacingDelayMs =
+                    Pacer.computeEntryDelayMs(environment.processorLoadPercent().getAsInt(), options);
+            budgetMs = Pacer.computeBudgetMs(pacingDelayMs, roundMs);
+            earliestTimeMs = nowMs + Pacer.computeMinDelayMs(pacingDelayMs, options);
             int delayMs = switch (urgency) {
                 case NONE, DEFERRED -> options.deferredEntryDelayMs();
                 case AWAITED -> pacingDelayMs;
@@ -93,6 +116,12 @@ final class EntryProposer {
             readIntervalNanos =
                     urgency == StateMachine.Urgency.DEFERRED ? 0 : Pacer.computeReadIntervalNanos(pacingDelayMs);
             proposalTimeMs = Math.min(proposalTimeMs, nowMs + delayMs);
+        }
+        long deadlineMs = stateMachine.getDeadlineMs(budgetMs);
+        if (deadlineMs < scheduledDeadlineMs) {
+            scheduledDeadlineMs = deadlineMs;
+            long remainingMs = deadlineMs - environment.wallClockMs().getAsLong();
+            proposalTimeMs = Math.min(proposalTimeMs, Math.max(earliestTimeMs, clock.readElapsedMs() + remainingMs));
         }
         int maxInFlightCount =
                 options.maxInFlightEntries() + (urgency == StateMachine.Urgency.FULL ? EXTRA_FULL_ENTRY_COUNT : 0);
@@ -113,6 +142,7 @@ final class EntryProposer {
     private void clearSchedule() {
         readIntervalNanos = 0;
         scheduledUrgency = StateMachine.Urgency.NONE;
+        scheduledDeadlineMs = StateMachine.NO_DEADLINE;
         proposalTimeMs = Long.MAX_VALUE;
     }
 
@@ -122,12 +152,18 @@ final class EntryProposer {
             return ReplicaClock.NO_DEADLINE_MS;
         }
         long nowMs = clock.getElapsedMs();
+        if (roundStartMs != NO_ROUND
+                && applier.getPosition().offset() == log.endOffset().offset()) {
+            roundMs += (Math.min(nowMs - roundStartMs, pacingDelayMs) - roundMs) / AVERAGED_ROUND_COUNT;
+            roundStartMs = NO_ROUND;
+        }
         long delayMs = scheduleEntry(nowMs);
         if (delayMs > 0) {
             return delayMs;
         }
         clearSchedule();
         proposedEntryCount++;
+        roundStartMs = nowMs;
         byte[] entry = stateMachine.pollEntry();
         applier.addProposal(leadingTerm, entry);
         engine.appendRecord(entry);

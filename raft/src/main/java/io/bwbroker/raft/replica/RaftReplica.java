@@ -49,9 +49,6 @@ public final class RaftReplica implements Replica {
     private int lastTermWithLeader = -1;
     private long leaderChangeCount;
 
-    /** The state machine's urgency at the end of the last poll. */
-    private StateMachine.Urgency lastUrgency = StateMachine.Urgency.NONE;
-
     /** The durable end offset while a commit or a response waits for it to grow, otherwise {@link #NO_OFFSET}. */
     private long awaitedSyncOffset = NO_OFFSET;
 
@@ -78,8 +75,7 @@ public final class RaftReplica implements Replica {
         quorum = engine.getQuorum();
         links = new MemberLinks(environment, options, clock);
         applyScheduler = new ApplyScheduler(options, clock, applier);
-        proposer = new EntryProposer(
-                environment.processorLoadPercent(), options, clock, log, engine, applier, stateMachine);
+        proposer = new EntryProposer(environment, options, clock, log, engine, applier, stateMachine);
         TermHistory termHistory = new TermHistory(metadata, log);
         transfer = new LeadershipTransfer(clock, log, engine, applier, guard);
         uplinkMonitor = new UplinkMonitor(environment, clock, log, engine, links, transfer);
@@ -171,9 +167,7 @@ public final class RaftReplica implements Replica {
         if (links.hasEvents() || maintenance.isAwaitingCompletion() || hasAwaitedSyncFinished()) {
             return pollComponents();
         }
-        StateMachine.Urgency urgency = stateMachine.getUrgency();
-        if (urgency != lastUrgency) {
-            lastUrgency = urgency;
+        if (proposer.isScheduleOutdated()) {
             long nowMs = clock.readElapsedMs();
             clock.limitDelay(nowMs + Math.max(0, proposer.scheduleEntry(nowMs)));
         }
@@ -261,7 +255,7 @@ public final class RaftReplica implements Replica {
         if (engine.getChannel().hasUnsentRequest() || hasAwaitedSyncFinished()) {
             delayMs = 0;
         }
-        lastUrgency = stateMachine.getUrgency();
+
         return clock.endPoll(Math.min(delayMs, clock.toElapsedDelayMs(engine.getDelayMs())));
     }
 

@@ -166,6 +166,11 @@ public final class SimulatedNode implements StateMachine, BrokerEnvironment {
     }
 
     @Override
+    public long getDeadlineMs(int budgetMs) {
+        return broker.getDeadlineMs(budgetMs);
+    }
+
+    @Override
     public byte[] pollEntry() {
         byte[] entry = broker.pollEntry();
         Verify.verify(entry.length <= LeaderLog.MAX_ENTRY_BYTES, "%s proposes an entry of size=%s", this, entry.length);

@@ -59,6 +59,7 @@ final class HistoryStateMachine implements StateMachine {
     private Urgency urgency = Urgency.NONE;
     private int entryBytes;
     private WeakReference<byte[]> lastProposedEntry = new WeakReference<>(null);
+ private long arrivalMs = NO_DEADLINE;
 
     HistoryStateMachine(History history, KeyValueStore store, SimulatedDisk disk) {
         this.history = history;
@@ -84,6 +85,12 @@ final class HistoryStateMachine implements StateMachine {
             urgency = requestedUrgency;
             entryBytes = sizeBytes;
         }
+    }
+
+    /** Adds the last record of a request that arrived at {@code requestArrivalMs} to the next entry. */
+    void addRequest(long requestArrivalMs) {
+        requestEntry(Urgency.AWAITED, Long.BYTES);
+        arrivalMs = Math.min(arrivalMs, requestArrivalMs);
     }
 
     @Override
@@ -127,7 +134,8 @@ final class HistoryStateMachine implements StateMachine {
     public void onLeadershipLost() {
         assertThat(leading).as("leading before onLeadershipLost").isTrue();
         leading = false;
-        urgency = Urgency.NONE;
+ urgency = Urgency.NONE;
+ arrivalMs = NO_DEADLINE;
         proposedValues.clear();
     }
 
@@ -137,10 +145,16 @@ final class HistoryStateMachine implements StateMachine {
     }
 
     @Override
+    public long getDeadlineMs(int budgetMs) {
+        return arrivalMs == NO_DEADLINE ? NO_DEADLINE : arrivalMs + budgetMs;
+    }
+
+    @Override
     public byte[] pollEntry() {
         assertThat(urgency).isNotEqualTo(Urgency.NONE);
         urgency = Urgency.NONE;
-        long value = history.nextValue++;
+        arrivalMs = NO_DEADLINE;
+ long value = history.nextValue++;
         proposedValues.add(value);
         byte[] entry = ByteBuffer.allocate(entryBytes).putLong(value).array();
         lastProposedEntry = new WeakReference<>(entry);

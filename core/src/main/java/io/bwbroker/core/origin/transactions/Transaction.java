@@ -27,6 +27,8 @@ import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.Draft;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.PendingBorders;
+import io.bwbroker.core.state.PendingEntry;
+import io.bwbroker.core.state.SetupRound;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.FeedChange;
 import io.bwbroker.proto.Group;
@@ -490,7 +492,9 @@ public final class Transaction {
         if (group == null && !Feeds.isChange(first.reservation) && open != null) {
             first.reservation = open.toBuilder().setPhase(Phase.CONFIRMED).build();
             // Rule 7: without this record, a later leader would let a write-off end the request with another outcome.
-            log.append(RecordCodec.encodeCompletion(first.key)).runWhenDurable(this::finish);
+            PendingEntry entry = log.append(RecordCodec.encodeCompletion(first.key));
+            entry.markAwaited(SetupRound.CONFIRMATION, open.getArrivalMs());
+            entry.runWhenDurable(this::finish);
             return;
         }
         if (awaitMigration() || (group != null && awaitRecoveredReleases(group))) {
