@@ -122,6 +122,7 @@ public record ReservationRebuilder(
                             ReleaseStatuses.awaitsCredit(attemptRecord)
                                     ? Reservation.Phase.RELEASING
                                     : Reservation.Phase.RELEASED)
+                    .clearLockedFeedIds()
                     .setReleasedAtS(attemptRecord.getReleasedAtS())
                     .setReplacedBy(
                             release.getReplacedBy().isEmpty() ? reservation.getReplacedBy() : release.getReplacedBy())
