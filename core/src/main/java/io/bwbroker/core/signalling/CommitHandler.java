@@ -187,10 +187,8 @@ record CommitHandler(
      * follows the decision in the same log, so the decision needs no entry of its own.
      */
     private static boolean awaitsOwnRecord(LocalAttempt local) {
-        return !local.isOrigin() || local.isLast() || EXPERIMENT_NO_D;
+        return !local.isOrigin() || local.isLast();
     }
-
-    private static final boolean EXPERIMENT_NO_D = Boolean.getBoolean("bwbroker.x.noD");
 
     /** Only the vote of an earlier leader, or an earlier vote of this one, needs its MAC computed again. */
     private Vote getVote(Participation participation, OfferList offers, boolean partsDropped) {

@@ -5,8 +5,8 @@ package io.bwbroker.core.state;
  * early leaves the next one more time to collect records. See journal/decisions/request-deadlines.md.
  */
 public enum SetupRound {
-    HOLD(Integer.getInteger("bwbroker.x.hold", 40)),
-    COMMIT(Integer.getInteger("bwbroker.x.commit", 80)),
+    HOLD(40),
+    COMMIT(80),
     CONFIRMATION(100);
 
     /** The share of the budget after which the round's record is proposed. */

@@ -29,23 +29,17 @@ final class Pacer {
         return TimeUnit.MILLISECONDS.toNanos(Math.max(0, entryDelayMs - SATURATION.delayMs)) / 10;
     }
 
-    private static final int X_BUDGET = Integer.getInteger("bwbroker.x.budget", 133);
-    private static final int X_ROUNDS = Integer.getInteger("bwbroker.x.rounds", 200);
-    private static final int X_MIN = Integer.getInteger("bwbroker.x.min", 0);
-
     /**
      * Returns the time after a request's arrival at which its last record is due. It includes the two rounds before that record, so
      * a slow disk or a busy host leaves as much time to collect records as a fast one.
      */
     static int computeBudgetMs(int entryDelayMs, double roundMs) {
-        return (int) Math.round((entryDelayMs * X_BUDGET + roundMs * X_ROUNDS) / 100);
+        return (int) Math.round(2 * (entryDelayMs + roundMs));
     }
 
     /** Returns the delay that even an overdue record has. At twice the delay of {@link #SATURATION}, deadlines no longer matter. */
     static int computeMinDelayMs(int entryDelayMs, ReplicaOptions options) {
-        return Math.max(
-                Math.min(X_MIN, entryDelayMs),
-                Math.max(options.minEntryIntervalMs(), 2 * (entryDelayMs - SATURATION.delayMs)));
+        return Math.max(options.minEntryIntervalMs(), 2 * (entryDelayMs - SATURATION.delayMs));
     }
 
     /** Interpolates {@link #CURVE} at {@code loadPercent}, within the limits of {@code options}. */

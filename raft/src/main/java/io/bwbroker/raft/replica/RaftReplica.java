@@ -255,7 +255,6 @@ public final class RaftReplica implements Replica {
         if (engine.getChannel().hasUnsentRequest() || hasAwaitedSyncFinished()) {
             delayMs = 0;
         }
-
         return clock.endPoll(Math.min(delayMs, clock.toElapsedDelayMs(engine.getDelayMs())));
     }
 

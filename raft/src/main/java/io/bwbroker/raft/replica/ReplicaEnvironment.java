@@ -11,7 +11,7 @@ import java.util.function.Supplier;
  * A replica's position in its group, and its network, clocks and threads.
  *
  * @param monotonicNanos a clock that never decreases, such as {@link System#nanoTime}
- * @param wallClockMs Unix time, used only for {@link Replica#getMajorityTimeMs}
+ * @param wallClockMs Unix time, for {@link Replica#getMajorityTimeMs} and the deadlines of entries
  * @param processorLoadPercent the recent share of the machine's processor time that other processes used
  * @param worker runs blocking work
  * @param stateThread runs a task on the state thread, which calls {@link Replica#poll} afterwards

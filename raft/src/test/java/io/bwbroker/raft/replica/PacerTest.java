@@ -21,6 +21,19 @@ class PacerTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"0, 0, 0", "9, 1.5, 21", "9, 6, 30"})
+    void slowRoundsExtendTheBudget(int entryDelayMs, double roundMs, int expectedBudgetMs) {
+        assertThat(Pacer.computeBudgetMs(entryDelayMs, roundMs)).isEqualTo(expectedBudgetMs);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "10, 0", "15, 10", "20, 20"})
+    void overdueRecordsWaitOnlyNearSaturation(int entryDelayMs, int expectedDelayMs) {
+        assertThat(Pacer.computeMinDelayMs(entryDelayMs, ReplicaOptions.DEFAULT))
+                .isEqualTo(expectedDelayMs);
+    }
+
+    @ParameterizedTest
     @CsvSource({"minEntryIntervalMs, 10, 0, 10", "minEntryIntervalMs, 60, 100, 60", "maxEntryIntervalMs, 0, 100, 0"})
     void settingsLimitTheDelay(String name, String value, int loadPercent, int expectedDelayMs) {
         Properties properties = new Properties();

@@ -59,7 +59,7 @@ final class HistoryStateMachine implements StateMachine {
     private Urgency urgency = Urgency.NONE;
     private int entryBytes;
     private WeakReference<byte[]> lastProposedEntry = new WeakReference<>(null);
- private long arrivalMs = NO_DEADLINE;
+    private long arrivalMs = NO_DEADLINE;
 
     HistoryStateMachine(History history, KeyValueStore store, SimulatedDisk disk) {
         this.history = history;
@@ -134,8 +134,8 @@ final class HistoryStateMachine implements StateMachine {
     public void onLeadershipLost() {
         assertThat(leading).as("leading before onLeadershipLost").isTrue();
         leading = false;
- urgency = Urgency.NONE;
- arrivalMs = NO_DEADLINE;
+        urgency = Urgency.NONE;
+        arrivalMs = NO_DEADLINE;
         proposedValues.clear();
     }
 
@@ -154,7 +154,7 @@ final class HistoryStateMachine implements StateMachine {
         assertThat(urgency).isNotEqualTo(Urgency.NONE);
         urgency = Urgency.NONE;
         arrivalMs = NO_DEADLINE;
- long value = history.nextValue++;
+        long value = history.nextValue++;
         proposedValues.add(value);
         byte[] entry = ByteBuffer.allocate(entryBytes).putLong(value).array();
         lastProposedEntry = new WeakReference<>(entry);
