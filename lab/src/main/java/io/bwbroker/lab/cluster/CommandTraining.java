@@ -2,6 +2,7 @@ package io.bwbroker.lab.cluster;
 
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.nodes.Installation;
+import io.bwbroker.cli.support.nodes.NodeImage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +23,7 @@ final class CommandTraining implements AutoCloseable {
         cacheFile = installation.readCommandCacheFile();
         partialFile = Path.of(cacheFile + "." + ProcessHandle.current().pid());
         logFile = Path.of(partialFile + ".log");
-        process = new ProcessBuilder(
+        ProcessBuilder builder = new ProcessBuilder(
                         installation.getJavaExecutable().toString(),
                         "-XX:AOTCacheOutput=" + partialFile,
                         "-XX:TieredStopAtLevel=1",
@@ -37,8 +38,10 @@ final class CommandTraining implements AutoCloseable {
                         installation.getCommandJar().toString(),
                         MAIN_CLASS)
                 .redirectErrorStream(true)
-                .redirectOutput(logFile.toFile())
-                .start();
+                .redirectOutput(logFile.toFile());
+        // With the caller's choice of "image", the training's own federation would compile one.
+        builder.environment().remove(NodeImage.RUNTIME_VARIABLE);
+        process = builder.start();
     }
 
     /** Replaces the cache atomically. A failure leaves {@code logFile}. */

@@ -17,7 +17,7 @@ public final class NodeImage {
 
     static final String FILE_NAME = "bwbroker-node";
 
-    private static final String RUNTIME_VARIABLE = "BWBROKER_NODE_RUNTIME";
+    public static final String RUNTIME_VARIABLE = "BWBROKER_NODE_RUNTIME";
 
     private static final List<String> FLAGS = List.of(
             "-XX:ActiveProcessorCount=2",
