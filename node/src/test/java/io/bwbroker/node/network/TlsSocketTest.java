@@ -200,8 +200,11 @@ class TlsSocketTest {
 
     @Test
     void countsAcknowledgedBytesButNotTimeOfStalledReceiver() throws IOException {
-        assumeTrue(useEpoll);
         TlsSocket socket = completeHandshake();
+        if (!useEpoll) {
+            assertThat(Transports.readSendCounters(channel)).isEqualTo(SendCounters.UNKNOWN);
+            return;
+        }
         byte[] message = createBytes(2 << 20);
         SendCounters start = Transports.readSendCounters(channel);
         long startNanos = System.nanoTime();
