@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,8 @@ public final class LeaderLog {
     private long backlogBytes;
     private long readVersion;
     private long appendedBytes;
+    private long durableEntryCount;
+    private boolean hasReadPendingRow;
     private boolean atomic;
     private boolean rolledBack;
 
@@ -226,6 +229,27 @@ public final class LeaderLog {
         }
     }
 
+    /** Returns the number of entries that have been proposed in this term. */
+    public long getProposedCount() {
+        return durableEntryCount + proposedEntries.size();
+    }
+
+    /**
+     * Passes on the result of {@code query}, which depends only on rows, once it is linearizable for a call that arrived after
+     * {@code proposedCount} entries. It needs no barrier of its own if a later entry is durable, and so is each row that it has read.
+     */
+    public <T> void readRows(long proposedCount, Supplier<T> query, Consumer<T> onResult) {
+        // A cached feed would hide its rows.
+        readVersion++;
+        hasReadPendingRow = false;
+        T result = query.get();
+        if (hasReadPendingRow || durableEntryCount <= proposedCount) {
+            getOpenEntry().runWhenDurable(() -> onResult.accept(result));
+        } else {
+            onResult.accept(result);
+        }
+    }
+
     public @Nullable AttemptRecord findAttemptRecord(ByteString attempt) {
         ByteString key = Table.ATTEMPT_RECORD.createKey(attempt);
         DecodedAttempt unchanged = findUnchangedAttempt(key);
@@ -259,6 +283,7 @@ public final class LeaderLog {
             return staged;
         }
         Reservation open = state.findOpenReservation(reservationKey);
+        hasReadPendingRow |= open != null;
         return open != null ? open : find(reservationKey, Reservation.parser());
     }
 
@@ -304,6 +329,7 @@ public final class LeaderLog {
 
     public void completeOldestEntry() {
         PendingEntry entry = proposedEntries.removeFirst();
+        durableEntryCount++;
         backlogBytes -= entry.getSizeBytes();
         entry.writeToStore(store, state.getLedger(), cache);
     }
@@ -379,6 +405,7 @@ public final class LeaderLog {
     private @Nullable MessageLite findInMemory(ByteString key) {
         MessageLite staged = activeDraft == null ? null : activeDraft.readRow(key);
         MessageLite row = staged != null ? staged : pendingRows.get(key);
+        hasReadPendingRow |= row != null;
         return row != null ? row : cache.findRow(key);
     }
 }

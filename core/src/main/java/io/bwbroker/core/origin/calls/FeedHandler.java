@@ -155,7 +155,8 @@ public record FeedHandler(
                     .<Supplier<@Nullable Operation>>map(member -> () -> releases.resumeRelease(member))
                     .toList();
             if (lookups.isEmpty()) {
-                call.completeAfterBarrier(new Reply.Success<>(feed.toStatus()));
+                call.succeedWithRows(() ->
+                        resolver.getFeed(customer, feedId, Reply.Kind.CONFLICT).toStatus());
             } else {
                 Operation.awaitAll(lookups, call, () -> call.runHandler(retry));
             }

@@ -352,7 +352,7 @@ public record GroupHandler(
         Operation.awaitAll(
                 Streams.concat(members, groupReleases, recoveredFeeds).toList(),
                 call,
-                () -> call.completeAfterBarrier(new Reply.Success<>(createStatus(group))));
+                () -> call.succeedWithRows(() -> createStatus(group)));
     }
 
     /** The answer shows the whole feed of {@code requestId}, in which a recovered reservation reads as pending until it is acknowledged again. */

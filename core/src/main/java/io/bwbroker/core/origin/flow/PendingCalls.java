@@ -13,6 +13,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The client calls that wait for an answer, so that each gets exactly one, also when leadership is lost. */
@@ -25,6 +26,7 @@ public final class PendingCalls {
     public final class PendingCall<T> {
         private Consumer<Reply<T>> callback;
         private final long startMs = scheduler.getMonotonicMs();
+        private final long proposedCount = log.getProposedCount();
         private boolean open = true;
         private Predicate<T> needsDeposit = _ -> false;
         private @Nullable Runnable timeoutAction;
@@ -78,6 +80,11 @@ public final class PendingCalls {
         /** Answers once the state that the reply was derived from is committed and known to have been current. */
         public void completeAfterBarrier(Reply<T> reply) {
             log.getOpenEntry().runWhenDurable(() -> complete(reply));
+        }
+
+        /** As {@link #completeAfterBarrier}, for a value that {@code query} derives from rows alone. See {@link LeaderLog#readRows}. */
+        public void succeedWithRows(Supplier<T> query) {
+            log.readRows(proposedCount, query, this::succeed);
         }
 
         /** Runs {@code handler}, and answers with the {@link InvalidInputException} that it may throw. */
