@@ -4,6 +4,7 @@
   followers  a follower on every customer's and operator's event feed
   outage     the busiest link is declared out 2 s into the kickoff
   kill       as outage, and the leaders of the link's owner and of the busiest other origin are killed 0.5 s later
+  reroutes   as outage, without the kickoff; it also reports the CPU time of all nodes for each feed
 
 It fails on an error, a violation, or a feed without a final outcome. Times are only reported.
 """
@@ -20,7 +21,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from pathlib import Path
 
 from acceptance.api import DomainClient
@@ -28,7 +29,7 @@ from acceptance.cluster import LAUNCHER, Node
 from acceptance.times import DAY_S, HOUR_S, format_time, parse_time, wait_until
 from acceptance.topology import Json
 
-CASES = ("plain", "followers", "outage", "kill")
+CASES = ("plain", "followers", "outage", "kill", "reroutes")
 CUSTOMER = "jelvane"
 BACKUP_PERIOD = 10
 KILL_DELAY_S = 0.5
@@ -213,7 +214,10 @@ class OutageBenchmark:
         domain_ids = (self.owner_id, origin_counts.most_common(1)[0][0])
         return [node for node in self.nodes if node.domain.id in domain_ids and node.get_status()["role"] == "leader"]
 
-    def run_outage(self, kill_leaders: bool) -> None:
+    def read_cpu_s(self) -> float:
+        return sum(node.read_cpu_s() for node in self.nodes)
+
+    def run_outage(self, kill_leaders: bool, has_kickoff: bool) -> None:
         end_s = time.time() + DAY_S
         self.fill_link(end_s)
         owner = self.domains[self.owner_id]
@@ -229,7 +233,8 @@ class OutageBenchmark:
             return starts_s.keys() <= outcomes.keys()
 
         with follow_feeds(self.customer_followers):
-            with self.run_kickoff():
+            start_cpu_s = 0 if has_kickoff else self.read_cpu_s()
+            with self.run_kickoff() if has_kickoff else nullcontext():
                 body = {"link": self.link_id, "start": format_time(time.time()), "end": format_time(end_s)}
                 for pid in pids:
                     threading.Timer(KILL_DELAY_S, os.kill, (pid, signal.SIGKILL)).start()
@@ -238,6 +243,8 @@ class OutageBenchmark:
                 answered_s = time.monotonic()
             starts_s = {feed["reservation_id"]: parse_time(feed["start"]) for feed in affected}
             wait_until("every affected feed has a final outcome", poll_outcomes)
+            if not has_kickoff:
+                print(f"  cpu_us={(self.read_cpu_s() - start_cpu_s) * 1e6 / len(affected):.0f}")
 
         def format_times(times_s: Iterable[float]) -> str:
             delays_s = sorted(time_s - declared_s for time_s in times_s)
@@ -259,8 +266,8 @@ class OutageBenchmark:
     def run_case(self, name: str) -> None:
         self.case_count += 1
         print(name, flush=True)
-        if name in ("outage", "kill"):
-            self.run_outage(name == "kill")
+        if name in ("outage", "kill", "reroutes"):
+            self.run_outage(kill_leaders=name == "kill", has_kickoff=name != "reroutes")
             return
         followers = self.customer_followers + self.operator_followers if name == "followers" else []
         with follow_feeds(followers), self.run_kickoff():

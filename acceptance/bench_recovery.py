@@ -1,11 +1,9 @@
 """Restores domains from backups that precede their feeds. It fails if anything is lost; times are only reported."""
 
 import argparse
-import os
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 from uuid import uuid4
 
@@ -88,11 +86,6 @@ def run_audit(cluster: Cluster, *history_names: str) -> None:
     print(check_command(cluster, "audit", *(f"--history={cluster.work_directory / name}" for name in history_names)))
 
 
-def read_cpu_s(node: Node) -> float:
-    user_ticks, system_ticks = Path(f"/proc/{node.find_pid()}/stat").read_text().rpartition(")")[2].split()[11:13]
-    return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
-
-
 def run_chain(cluster: Cluster, feed_count: int, history_count: int, restore_count: int, kills_leader: bool) -> None:
     cluster.start_nodes()
     if history_count:
@@ -102,9 +95,9 @@ def run_chain(cluster: Cluster, feed_count: int, history_count: int, restore_cou
     expected_count = history_count + feed_count
     for _ in range(restore_count):
         neighbour = cluster.find_leader("b")
-        start_cpu_s = read_cpu_s(neighbour)
+        start_cpu_s = neighbour.read_cpu_s()
         charge_count = restore_domain(cluster, "a", kills_leader)
-        print(f"neighbour_cpu_s={read_cpu_s(neighbour) - start_cpu_s:.2f}", flush=True)
+        print(f"neighbour_cpu_s={neighbour.read_cpu_s() - start_cpu_s:.2f}", flush=True)
         assert charge_count == expected_count, f"charge_count={charge_count}, expected {expected_count}"
     run_audit(cluster, "preload")
 

@@ -71,6 +71,10 @@ class Node:
         except (FileNotFoundError, ProcessLookupError):
             return None
 
+    def read_cpu_s(self) -> float:
+        user_ticks, system_ticks = Path(f"/proc/{self.find_pid()}/stat").read_text().rpartition(")")[2].split()[11:13]
+        return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
+
     def send_signal(self, signal_number: int) -> None:
         """Waits for the exit after SIGKILL and SIGTERM."""
         pid = self.find_pid()
