@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.StateMachine;
 import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.Envelope;
@@ -64,13 +65,26 @@ class SetupRoundTest {
         assertThat(scenario.getLeader("d0").getDeadlineMs(BUDGET_MS)).isEqualTo(StateMachine.NO_DEADLINE);
     }
 
+    @Test
+    void confirmationOfAChangeIsDueAtTheEndOfTheBudget() {
+        scenario.reserve("r", 1_000);
+        scenario.dropSignals(envelope -> envelope.matches("d1", "d0", COMMITTED));
+        ReservationRequest.Builder extension =
+                ReservationRequest.newBuilder().setExtendedRequestId("r").setDurationS(600);
+        ClientCall<Reservation> call = scenario.reserve("extension", extension);
+
+        long deadlineMs = readDeadlineAfter("d1", "d0", COMMITTED);
+
+        assertThat(deadlineMs - call.getValue().getArrivalMs()).isEqualTo(BUDGET_MS);
+    }
+
     private int countOriginEntries() {
         return scenario.getGroup("d0").createSnapshot().entryCount();
     }
 
     /** Delivers the dropped signal of {@code type}, and returns the deadline that the receiver then has. */
     private long readDeadlineAfter(String from, String to, Signal.Type type) {
-        Signal signal = scenario.listSent(from, to, type).getFirst();
+        Signal signal = scenario.listSent(from, to, type).getLast();
         scenario.federation.getNetwork().deliver(new Envelope(from, to, signal), scenario.getLeader(to));
         long deadlineMs = scenario.getLeader(to).getDeadlineMs(BUDGET_MS);
         scenario.runUntilSettled();

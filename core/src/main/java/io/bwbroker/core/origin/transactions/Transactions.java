@@ -21,7 +21,9 @@ import io.bwbroker.core.state.DecisionFactory;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.Draft;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.core.state.SetupRound;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.DecisionRecord;
 import io.bwbroker.proto.Group;
@@ -174,7 +176,7 @@ public final class Transactions {
      * entry, because a new leader derives them from it.
      */
     void publishConfirmation(Draft draft, Group group, List<Reservation> members) {
-        log.appendAtomically(() -> {
+        PendingEntry entry = log.appendAtomically(() -> {
             draft.publish();
             members.stream()
                     .filter(member ->
@@ -184,6 +186,9 @@ public final class Transactions {
                                     .setPhase(Reservation.Phase.CONFIRMED)
                                     .build()));
         });
+        if (!members.isEmpty()) {
+            entry.markAwaited(SetupRound.CONFIRMATION, members.getFirst().getArrivalMs());
+        }
         feeds.listReservations(group.getCustomer(), group.getReleasedRequestIdsList()).stream()
                 .map(Reservations::getFeedId)
                 .distinct()
