@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which signals may pass while the domain has or may have lost data, and settles the attempts that it does not know. */
 final class RecoverySignalFilter implements SignalFilter {
@@ -164,13 +165,15 @@ final class RecoverySignalFilter implements SignalFilter {
 
     /** Returns whether this origin has an outcome without {@code local} for its request. A lost state would have had that too. */
     private boolean isSettled(LocalAttempt local) {
-        Reservation reservation = local.isOrigin()
-                ? log.findReservation(StoreKeys.createReservationKey(local.getCustomer(), local.getRequestId()))
-                : null;
+        Reservation reservation = local.isOrigin() ? findReservation(local) : null;
         return reservation != null
                 && reservation.getPhase() != Reservation.Phase.UNDECIDED
                 && !reservation.getAttempt().equals(local.key())
                 && !recovery.isPending(local.getDownstreamDomain());
+    }
+
+    private @Nullable Reservation findReservation(LocalAttempt local) {
+        return log.findReservation(StoreKeys.createReservationKey(local.getCustomer(), local.getRequestId()));
     }
 
     /** The only evidence of a rollback may lie beyond the neighbour. A domain that is down must not keep the hold for long. */
@@ -204,7 +207,9 @@ final class RecoverySignalFilter implements SignalFilter {
         List<String> firstHops = receipt.getGroup().getFirstHopsList();
         boolean found = calls.getGate().listAwaitedNeighbours().stream()
                         .anyMatch(id -> !calls.getGate().hasEvidence(id) && firstHops.contains(id))
-                && importer.reservations().isUndecided(local);
+                && importer.reservations().isUndecided(local)
+                // An unknown request suggests a rollback. A stored one does not, once the witnesses show no loss.
+                && (findReservation(local) == null || calls.getGate().awaitsWitnesses());
         for (String neighbourId : recovery.isSuspended() ? recovery.getNeighbours() : Set.<String>of()) {
             boolean awaited = recovery.awaitsFirstScan(neighbourId)
                     && (firstHops.isEmpty() || firstHops.contains(neighbourId) || sessions.isConnected(neighbourId));

@@ -15,6 +15,7 @@ import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.Group;
+import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
@@ -149,10 +150,25 @@ public final class Resumer {
         if (reservation.getGroupId().isEmpty() && !attempts.isEmpty()) {
             transaction.inheritAttempt(attempts.getFirst());
         } else {
-            // No leader sends COMMIT for a group before its decision is durable.
-            attempts.forEach(local -> participant.sendFromOrigin(local, Signal.Type.ABORT));
+            attempts.forEach(this::endGroupHold);
             unheld.add(transaction);
         }
+    }
+
+    /**
+     * No leader sends {@code COMMIT} for a group before its decision is durable. But until the domain admits, a rollback may have lost that
+     * decision. Only the origin's own hold ends then, without a tombstone, and the inquiries of the later domains settle theirs.
+     */
+    private void endGroupHold(LocalAttempt local) {
+        if (admitting) {
+            participant.sendFromOrigin(local, Signal.Type.ABORT);
+            return;
+        }
+        long holdSeq = Objects.requireNonNull(participant.findHold(local))
+                .getDecision()
+                .getSeq();
+        participant.forgetAttempt(local);
+        log.append(LogRecord.newBuilder().setAbortHold(holdSeq));
     }
 
     /** A recovery may have returned some members of a group and not others, so only those in the same phase take part. */
