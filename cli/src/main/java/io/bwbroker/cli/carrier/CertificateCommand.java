@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.bwbroker.cli.carrier.Authorities.Stage;
 import io.bwbroker.cli.support.ClusterManifest.Domain;
 import io.bwbroker.cli.support.CommandException;
+import io.bwbroker.cli.support.Poller;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.DomainEndpoint;
 import io.bwbroker.client.OperatorClient;
@@ -11,8 +12,10 @@ import io.bwbroker.node.config.NodeConfig;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -61,7 +64,7 @@ final class CertificateCommand {
     }
 
     @Command(name = "retire-ca", description = "Step 3: withdraws the old CA and deletes its key.")
-    void retireAuthority(@Mixin Carrier carrier) throws IOException {
+    void retireAuthority(@Mixin Carrier carrier) throws IOException, InterruptedException {
         try (var _ = carrier.acquireLock()) {
             Authorities authorities = new Authorities(carrier.getFiles());
             if (authorities.getStage() != Stage.ACTIVE) {
@@ -91,14 +94,27 @@ final class CertificateCommand {
                 + " have changed: send each to its customer.");
     }
 
-    private static void checkNodesUseAuthority(Domain domain, Path caFile) {
+    /** A node reads its files once a second, so it may not have the certificate that {@code activate-ca} has just written. */
+    private static void checkNodesUseAuthority(Domain domain, Path caFile) throws InterruptedException {
         List<URI> urls =
                 domain.nodes().stream().map(node -> URI.create(node.url())).toList();
-        try (OperatorClient client = new OperatorClient(new DomainEndpoint(domain.id(), urls, caFile), "")) {
-            urls.forEach(client::getStatus);
-        } catch (BrokerException failure) {
+        DomainEndpoint endpoint = new DomainEndpoint(domain.id(), urls, caFile);
+        Optional<BrokerException> failure =
+                new Poller(Duration.ofSeconds(10), 200).pollValue(() -> findFailure(endpoint, urls), Optional::isEmpty);
+        if (failure.isPresent()) {
             throw new CommandException(
-                    "every node must run with a certificate from the new CA, but " + failure.getMessage(), failure);
+                    "every node must run with a certificate from the new CA, but "
+                            + failure.get().getMessage(),
+                    failure.get());
+        }
+    }
+
+    private static Optional<BrokerException> findFailure(DomainEndpoint endpoint, List<URI> urls) {
+        try (OperatorClient client = new OperatorClient(endpoint, "")) {
+            urls.forEach(client::getStatus);
+            return Optional.empty();
+        } catch (BrokerException failure) {
+            return Optional.of(failure);
         }
     }
 }
