@@ -75,6 +75,7 @@
 - [CPU per setup at ten times the domains or reservations](decisions/scaling.md)
 - [Pacing of log entries](decisions/pacing.md)
 - [Pacing by processor pressure](decisions/pressure-pacing.md)
+- [One time budget for a setup's three rounds](decisions/request-deadlines.md)
 - [What an entry costs, and pacing by the wait for a processor](decisions/replica-polls.md)
 - [Cost of an entry, and elections under starvation](decisions/replication-cost.md)
 - [A cheaper entry: the library's polls, the inode write and the disk's stalls](decisions/entry-cost.md)
@@ -90,6 +91,7 @@
 - [JVM settings of a node](decisions/jvm-settings.md)
 - [Optimized code on a shared machine](decisions/optimized-code.md)
 - [One copy of optimized code for 240 nodes](decisions/native-image.md)
+- [Huge pages for the image's code](decisions/huge-code-pages.md)
 
 ## Interfaces
 
