@@ -83,12 +83,12 @@ final class DataDirectory {
         }
     }
 
-    /** Inverts one payload byte of a log write that later writes follow. */
+    /** Inverts one payload byte of the log write before the last. An older one may precede the log's start, where nothing reads it. */
     void corruptLogRecord() throws IOException {
         List<LogSector> sectors = listLogSectors();
-        long frameId = sectors.get(sectors.size() * 9 / 10).frameId();
-        LogSector sector = sectors.stream()
-                .filter(candidate -> candidate.frameId() == frameId)
+        long lastFrameId = sectors.getLast().frameId();
+        LogSector sector = sectors.reversed().stream()
+                .filter(candidate -> candidate.frameId() < lastFrameId)
                 .findFirst()
                 .orElseThrow();
         try (var file = new RandomAccessFile(sector.file().toFile(), "rw")) {

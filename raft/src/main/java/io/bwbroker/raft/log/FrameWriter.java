@@ -75,6 +75,10 @@ final class FrameWriter implements AutoCloseable {
         return durableEndOffset;
     }
 
+    synchronized long getFramePosition() {
+        return framePosition;
+    }
+
     SyncTimer getSyncTimer() {
         return syncTimer;
     }
