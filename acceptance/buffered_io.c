@@ -19,10 +19,6 @@ int open64(const char *path, int flags, ...) {
     return syscall(SYS_openat, AT_FDCWD, path, getenv("DROP_SYNCS") ? flags & ~O_SYNC : flags, mode);
 }
 
-int msync(void *address, size_t length, int flags) {
-    return getenv("DROP_SYNCS") ? 0 : syscall(SYS_msync, address, length, flags);
-}
-
 int fsync(int descriptor) { return getenv("DROP_SYNCS") ? 0 : syscall(SYS_fsync, descriptor); }
 
 int fdatasync(int descriptor) { return getenv("DROP_SYNCS") ? 0 : syscall(SYS_fdatasync, descriptor); }

@@ -29,14 +29,13 @@ public final class NodeFeature implements Feature {
             "com.google.protobuf.GeneratedMessage$Builder",
             "com.google.protobuf.ProtocolMessageEnum");
 
-    /** For {@code RaftClientFactory}, {@code DurableFiles}, Kafka's {@code ByteBufferUnmapper} and Netty's {@code OpenSslParametersUtil}. */
+    /** For {@code RaftClientFactory}, {@code DurableFiles} and Netty's {@code OpenSslParametersUtil}. */
     private static final List<String> REFLECTED_TYPES = List.of(
             "org.apache.kafka.raft.KafkaRaftClient",
             "org.apache.kafka.raft.ResignedState",
             "org.apache.kafka.raft.UnattachedState",
             "org.apache.kafka.raft.internals.KRaftControlRecordStateMachine",
             "com.sun.nio.file.ExtendedOpenOption",
-            "sun.misc.Unsafe",
             "javax.net.ssl.SSLParameters");
 
     /** Libraries test whether these exist. */

@@ -1,10 +1,15 @@
 package io.bwbroker.raft.log;
 
+import static java.nio.file.StandardOpenOption.DSYNC;
+
 import com.google.common.primitives.Bytes;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.bwbroker.raft.storage.DurableFiles;
 import io.bwbroker.raft.storage.FailureLatch;
 import io.bwbroker.raft.storage.Sectors;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -17,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * durable data. A frame's ID is its position. The state thread calls all methods.
  */
 final class FrameWriter implements AutoCloseable {
+    private static final int MAX_WRITE_BYTES = 1 << 20;
+
     private record Frame(long position, byte[][] parts, long endOffset, long releasePosition) {}
 
     private final SegmentDirectory directory;
@@ -46,7 +53,9 @@ final class FrameWriter implements AutoCloseable {
 
     // Guarded by writeLock, which orders the frames.
     private final ReentrantLock writeLock = new ReentrantLock();
-    private final SegmentWriter segmentWriter;
+    private ByteBuffer writeBuffer = DurableFiles.allocateBlocks(32 << 10);
+    private @Nullable Segment openSegment;
+    private @Nullable FileChannel channel;
 
     FrameWriter(
             SegmentDirectory directory,
@@ -56,7 +65,6 @@ final class FrameWriter implements AutoCloseable {
             Executor stateThread) {
         this.directory = directory;
         this.allocator = new SegmentAllocator(directory, failureLatch);
-        this.segmentWriter = new SegmentWriter(directory);
         this.framePosition = position;
         this.durableEndOffset = endOffset;
         this.failureLatch = failureLatch;
@@ -138,9 +146,7 @@ final class FrameWriter implements AutoCloseable {
                 return false;
             }
             syncTimer.beginSync();
-            byte[] payload = Bytes.concat(frame.parts());
-            allocator.awaitSpace(frame.position() + Sectors.getFrameBytes(payload.length));
-            segmentWriter.writeFrame(frame.position(), payload);
+            writePayload(frame.position(), Bytes.concat(frame.parts()));
             syncTimer.endSync();
             durableEndOffset = frame.endOffset();
             if (frame.releasePosition() > directory.getStartPosition()) {
@@ -154,14 +160,43 @@ final class FrameWriter implements AutoCloseable {
         }
     }
 
+    /** Needs one write, unless the frame crosses the end of a segment or exceeds {@link #MAX_WRITE_BYTES}. */
+    private void writePayload(long position, byte[] payload) throws IOException {
+        int frameBytes = Sectors.getFrameBytes(payload.length);
+        allocator.awaitSpace(position + frameBytes);
+        if (writeBuffer.capacity() < Math.min(frameBytes, MAX_WRITE_BYTES)) {
+            writeBuffer = DurableFiles.allocateBlocks(Math.min(2 * frameBytes, MAX_WRITE_BYTES));
+        }
+        for (int offset = 0; offset < frameBytes; offset += writeBuffer.limit()) {
+            Segment segment = openSegment;
+            if (channel == null || segment == null || !segment.contains(position + offset)) {
+                segment = directory.findSegment(position + offset);
+                closeChannel();
+                channel = directory.openForWriting(segment, DSYNC);
+                openSegment = segment;
+            }
+            long length = Math.min(frameBytes, segment.endPosition() - position) - offset;
+            writeBuffer.clear().limit((int) Math.min(length, writeBuffer.capacity()));
+            Sectors.encodeFrame(position, payload, offset / Sectors.SECTOR_BYTES, writeBuffer);
+            DurableFiles.writeFully(channel, writeBuffer, position + offset - segment.startPosition());
+        }
+    }
+
+    private void closeChannel() throws IOException {
+        if (channel != null) {
+            channel.close();
+        }
+    }
+
     @Override
     public void close() throws IOException {
         writerThread.close();
-        try (segmentWriter;
-                allocator) {
+        try (allocator) {
             if (!failureLatch.hasFailed()) {
                 flush();
             }
+        } finally {
+            closeChannel();
         }
     }
 }

@@ -54,10 +54,11 @@ final class LogLoader {
             throw reader.createCorruptionException(
                     "missing batch of offset=" + checkpoint.start().offset(), directory.getStartPosition());
         }
-        long tornEnd = findTornFrameEnd(position);
-        // A killed process may have left its last frame, and the pages after it, readable but not durable.
-        directory.syncSegmentsAfter(position - 1);
-        eraseBlocks(position, tornEnd);
+        eraseBlocks(position, findTornFrameEnd(position));
+        if (position > 0) {
+            // A process that was killed during its last write may have left it readable but not durable.
+            DurableFiles.syncPath(directory.findSegment(position - 1).file());
+        }
         return new Result(index, checkpoint, position);
     }
 

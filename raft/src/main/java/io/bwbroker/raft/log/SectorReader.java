@@ -36,7 +36,7 @@ final class SectorReader {
         int start = (int) (position - bufferPosition);
         Sectors.Header header = Sectors.decodeHeader(buffer, start);
         if (header == null) {
-            if (Sectors.isUnused(buffer, start)) {
+            if (Sectors.isZero(buffer, start)) {
                 return null;
             }
             throw createCorruptionException("checksum mismatch", position);

@@ -176,15 +176,6 @@ final class SegmentDirectory implements AutoCloseable {
         }
     }
 
-    /** Syncs the segments that end after {@code position}. */
-    void syncSegmentsAfter(long position) throws IOException {
-        for (Segment segment : segments.values()) {
-            if (segment.endPosition() > position) {
-                DurableFiles.syncPath(segment.file());
-            }
-        }
-    }
-
     FileChannel openForWriting(Segment segment, OpenOption option) throws IOException {
         return DurableFiles.openDirect(segment.file(), WRITE, option);
     }

@@ -1,6 +1,5 @@
 package io.bwbroker.raft.storage;
 
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -52,21 +51,8 @@ public final class Sectors {
         return new Header(source.getLong(start + 4), source.getInt(start + 12), source.getInt(start + 16));
     }
 
-    /** Returns whether the sector at index {@code start}, which has no valid header, is zeroed or was being copied to. */
-    public static boolean isUnused(ByteBuffer source, int start) {
-        return source.getLong(start) == 0;
-    }
-
-    /**
-     * Copies {@code sectors} to the zeroed, aligned memory at {@code targetIndex}. The process may be killed after any store, so one
-     * last store to each sector ends its being {@linkplain #isUnused unused}.
-     */
-    public static void copyAtomically(ByteBuffer sectors, ByteBuffer target, int targetIndex) {
-        for (int start = 0; start < sectors.limit(); start += SECTOR_BYTES) {
-            target.put(targetIndex + start + Long.BYTES, sectors, start + Long.BYTES, SECTOR_BYTES - Long.BYTES);
-            VarHandle.storeStoreFence();
-            target.putLong(targetIndex + start, sectors.getLong(start));
-        }
+    public static boolean isZero(ByteBuffer source, int start) {
+        return source.slice(start, SECTOR_BYTES).equals(ByteBuffer.wrap(ZERO_SECTOR));
     }
 
     /** Copies payload from the sector at index {@code start} until the sector ends or {@code target} is full. */

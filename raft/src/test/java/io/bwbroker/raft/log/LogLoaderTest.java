@@ -79,16 +79,6 @@ class LogLoaderTest {
         }
     }
 
-    /** A process that is killed while it copies a sector to a mapping has not yet stored the sector's first bytes. */
-    @Test
-    void cutsOffAFrameWithAHalfCopiedSector(@TempDir Path directory) throws IOException {
-        Path segment = createLog(directory, 3).getFirst();
-        TestDirectory.overwriteBytes(segment, 2L * FRAME_BYTES + SECTOR_BYTES, new byte[Long.BYTES]);
-        try (SegmentedRaftLog log = openLog(directory)) {
-            assertThat(log.endOffset().offset()).isEqualTo(2);
-        }
-    }
-
     @Property(tries = 60)
     void reportsAFlippedBitInAnyFrameIncludingTheLast(@ForAll @IntRange(max = 3 * FRAME_BYTES - 1) int position)
             throws IOException {
