@@ -22,7 +22,7 @@ from acceptance.cluster import Cluster, signal_nodes, start_processes
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 LOOP_DEVICE_MAJOR = 7
-# The log before a checkpoint is deleted, so the store soon has the only copy of a charge.
+# Each checkpoint deletes the log before the previous one, so the store soon has the only copy of a charge.
 NODE_OPTIONS = "-Dbwbroker.checkpointIntervalEntries=200"
 
 

@@ -83,12 +83,12 @@ final class DataDirectory {
         }
     }
 
-    /** Inverts one payload byte of the log write before the last. An older one may precede the log's start, where nothing reads it. */
+    /** Inverts one payload byte of a log write that later writes follow. */
     void corruptLogRecord() throws IOException {
         List<LogSector> sectors = listLogSectors();
-        long lastFrameId = sectors.getLast().frameId();
-        LogSector sector = sectors.reversed().stream()
-                .filter(candidate -> candidate.frameId() < lastFrameId)
+        long frameId = sectors.get(sectors.size() * 9 / 10).frameId();
+        LogSector sector = sectors.stream()
+                .filter(candidate -> candidate.frameId() == frameId)
                 .findFirst()
                 .orElseThrow();
         try (var file = new RandomAccessFile(sector.file().toFile(), "rw")) {

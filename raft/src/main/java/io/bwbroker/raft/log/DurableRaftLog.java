@@ -14,9 +14,6 @@ public interface DurableRaftLog extends RaftLog {
     /** Returns the end of the prefix that survives a power loss. A truncation lowers it, durably, before it returns. */
     long getDurableEndOffset();
 
-    /** Returns a count of the disk space that syncs have used, with their padding. It only grows. */
-    long getWrittenBytes();
-
     /** Returns the checksum of the batch of {@code epoch} that ends at {@code endOffset}, or {@link #NO_CHECKSUM}. */
     long findChecksum(int epoch, long endOffset);
 

@@ -75,10 +75,6 @@ final class FrameWriter implements AutoCloseable {
         return durableEndOffset;
     }
 
-    synchronized long getFramePosition() {
-        return framePosition;
-    }
-
     SyncTimer getSyncTimer() {
         return syncTimer;
     }

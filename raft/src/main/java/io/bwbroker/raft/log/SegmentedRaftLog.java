@@ -303,11 +303,6 @@ public final class SegmentedRaftLog implements DurableRaftLog {
     }
 
     @Override
-    public long getWrittenBytes() {
-        return writer.getFramePosition();
-    }
-
-    @Override
     public long findChecksum(int epoch, long endOffset) {
         int batchIndex = index.findByOffset(endOffset) - 1;
         if (batchIndex < 0) {

@@ -13,17 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the log. At each checkpoint it flushes the store, and then deletes the log before the <em>previous</em>
- * checkpoint, which leaves a tail for slow followers. It deletes that tail once every member holds it. The snapshot that replaces
- * the prefix is an empty marker.
+ * checkpoint, which leaves a tail for slow followers. The snapshot that replaces the prefix is an empty marker.
  *
  * <p>A prefix is deleted only once a majority has it committed, each on top of a complete store. Otherwise a second
  * follower could replace its log while the first still imports, which would leave the leader with the only copy.
  */
 final class LogCompactor {
-    /**
-     * While no member needs a long tail, a short log recycles its segments instead of zeroing new ones, which delays the syncs of
-     * every node on the disk. See journal/decisions/entry-cost.md.
-     */
+    /** While no member needs a long tail, a short log recycles its segments instead of allocating new ones. */
     private static final int EARLY_CHECKPOINT_DIVISOR = 8;
 
     private final ReplicaEnvironment environment;
@@ -39,8 +35,7 @@ final class LogCompactor {
 
     private @Nullable LogPosition nextDeletion;
     private LogPosition checkpoint;
-    private long appliedBytesAtCheckpoint;
-    private long writtenBytesAtCheckpoint;
+    private long checkpointBytes;
     private @Nullable CompletableFuture<LogPosition> pendingFlush;
 
     LogCompactor(
@@ -60,7 +55,6 @@ final class LogCompactor {
         this.store = storage.store();
         this.applier = applier;
         checkpoint = store.getAppliedPosition();
-        writtenBytesAtCheckpoint = log.getWrittenBytes();
     }
 
     boolean isFlushing() {
@@ -82,21 +76,17 @@ final class LogCompactor {
             deleteLogBefore(pendingDeletion);
             pendingDeletion = null;
         }
-        boolean allHoldCheckpoint = countHolders(checkpoint) == environment.memberCount();
-        if (allHoldCheckpoint) {
-            deleteLogBefore(checkpoint);
-        }
-        if (pendingFlush == null && applier.isStoreComplete() && isCheckpointDue(allHoldCheckpoint)) {
-            appliedBytesAtCheckpoint = applier.getAppliedBytes();
-            writtenBytesAtCheckpoint = log.getWrittenBytes();
+        if (pendingFlush == null && applier.isStoreComplete() && isCheckpointDue()) {
+            checkpointBytes = applier.getAppliedBytes();
             pendingFlush = store.flush();
         }
     }
 
-    private boolean isCheckpointDue(boolean allHoldCheckpoint) {
-        long writtenBytes = log.getWrittenBytes() - writtenBytesAtCheckpoint;
-        return (allHoldCheckpoint && writtenBytes > options.checkpointIntervalBytes() / EARLY_CHECKPOINT_DIVISOR)
-                || applier.getAppliedBytes() - appliedBytesAtCheckpoint >= options.checkpointIntervalBytes()
+    private boolean isCheckpointDue() {
+        long byteCount = applier.getAppliedBytes() - checkpointBytes;
+        return byteCount >= options.checkpointIntervalBytes()
+                || (byteCount > options.checkpointIntervalBytes() / EARLY_CHECKPOINT_DIVISOR
+                        && countHolders(checkpoint) == environment.memberCount())
                 || applier.getPosition().offset() - checkpoint.offset() >= options.checkpointIntervalEntries();
     }
 

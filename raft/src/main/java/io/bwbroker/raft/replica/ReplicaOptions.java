@@ -18,7 +18,7 @@ import java.util.Properties;
  * @param promotionDelayMs how long an eager follower may delay a commit before a lazy follower replaces it
  * @param followerApplyIntervalMs how long a follower collects committed entries before it applies them
  * @param progressWriteIntervalMs the minimum time between two writes of the members' progress counters
- * @param checkpointIntervalBytes the log bytes between two store flushes; the log retains at most two intervals
+ * @param checkpointIntervalBytes the log bytes between two store flushes; the log retains one to two intervals
  * @param checkpointIntervalEntries the same limit in entries
  * @param transferChunkBytes the size of one chunk of a store transfer
  */

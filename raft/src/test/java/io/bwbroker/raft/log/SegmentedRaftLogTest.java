@@ -65,14 +65,6 @@ class SegmentedRaftLogTest {
     }
 
     @Test
-    void writtenBytesIncludeThePaddingOfEachSync() {
-        long initialBytes = log.getWrittenBytes();
-        appendAndFlush(log, 3, 10);
-        appendAndFlush(log, 1, 5000);
-        assertThat(log.getWrittenBytes() - initialBytes).isEqualTo(5 * 4096);
-    }
-
-    @Test
     void readReturnsAboutOneMebibyteButAtLeastOneBatch() {
         appendAndFlush(log, 1, 3 << 20);
         appendAndFlush(log, 5, 400 << 10);

@@ -69,17 +69,6 @@ class CommitTest {
         assertThat(disk.getLogStartOffset()).isLessThan(followerEndOffset);
     }
 
-    /** Each entry takes a block of 4 KiB on the leader's disk, so 1,024 fill a segment. */
-    @Test
-    void logOfSmallEntriesStaysNearOneSegment() {
-        GroupFixture fixture = GroupFixture.startGroup(3, 1);
-        SimulatedDisk disk = fixture.group.getDisk(fixture.group.findLeader());
-        for (int count = 0; count < 40; count++) {
-            fixture.commitEntries(100);
-            assertThat(disk.getLogEndOffset() - disk.getLogStartOffset()).isLessThan(1400);
-        }
-    }
-
     @Test
     void largestEntryIsReplicated() {
         GroupFixture fixture = GroupFixture.startGroup(3, 1);

@@ -4,7 +4,6 @@ import com.google.common.primitives.Bytes;
 import io.bwbroker.raft.log.DurableRaftLog;
 import io.bwbroker.raft.log.SnapshotMarker;
 import io.bwbroker.raft.log.SyncTimer;
-import io.bwbroker.raft.storage.Sectors;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,8 +37,6 @@ final class SimulatedRaftLog implements DurableRaftLog {
     private Runnable syncListener;
     private final Executor stateThread;
     private int truncationCount;
-    private int unflushedBytes;
-    private long writtenBytes;
 
     /** {@code diskThread} runs a task after the duration of a sync, without waking {@code stateThread}. */
     SimulatedRaftLog(
@@ -72,7 +69,6 @@ final class SimulatedRaftLog implements DurableRaftLog {
             }
             byte[] bytes = new byte[batch.sizeInBytes()];
             source.get(bytes);
-            unflushedBytes += bytes.length;
             disk.batches.add(new SimulatedDisk.Batch(batch.partitionLeaderEpoch(), bytes));
         }
         return new LogAppendInfo(firstOffset, disk.getLogEndOffset() - 1);
@@ -174,8 +170,6 @@ final class SimulatedRaftLog implements DurableRaftLog {
 
     @Override
     public void flush(boolean waitForSync) {
-        writtenBytes += unflushedBytes == 0 ? 0 : Sectors.getFrameBytes(unflushedBytes);
-        unflushedBytes = 0;
         long endOffset = disk.getLogEndOffset();
         if (waitForSync || !backgroundFlush) {
             disk.durableEndOffset = endOffset;
@@ -199,11 +193,6 @@ final class SimulatedRaftLog implements DurableRaftLog {
     @Override
     public long getDurableEndOffset() {
         return disk.durableEndOffset;
-    }
-
-    @Override
-    public long getWrittenBytes() {
-        return writtenBytes;
     }
 
     @Override
