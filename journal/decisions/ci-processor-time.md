@@ -67,7 +67,7 @@ which is about 10 s of CI, so no simulator or checker code was changed. The work
 | **Huge pages and compact object headers**, not measured separately | 51.3 | 22.5 |
 | Also a young generation of 200 MiB, wider type profiles and no safepoints in loops | 52.9 | 22.6 |
 
-The trace hashes of the abstract backend were equal in all three. Those of the Raft backend differ between any two JVMs, although they repeat within one.
+The trace hashes of the abstract backend were equal in all three. Those of the Raft backend [differed between JVMs](../bugs/tests/raft-seeds-between-jvms.md).
 
 ## The schedule
 

@@ -1,11 +1,12 @@
 package io.bwbroker.raft.replica;
 
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import org.apache.kafka.common.message.BeginQuorumEpochRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -24,7 +25,7 @@ final class RequestChannel implements NetworkChannel {
     private record PendingRequest(RaftRequest.Outbound request, CompletableFuture<RaftResponse.Inbound> response) {}
 
     private final Map<Integer, PendingRequest> pendingByMember = new HashMap<>();
-    private final Queue<RaftRequest.Outbound> unsentRequests = new ArrayDeque<>();
+    private final List<RaftRequest.Outbound> unsentRequests = new ArrayList<>();
     /** The last fetch that was written to each member's connection, until it is answered or has failed. */
     private final Map<Integer, RaftRequest.Outbound> sentFetches = new HashMap<>();
 
@@ -35,7 +36,7 @@ final class RequestChannel implements NetworkChannel {
     }
 
     RaftRequest.@Nullable Outbound pollUnsentRequest() {
-        return unsentRequests.poll();
+        return unsentRequests.isEmpty() ? null : unsentRequests.removeFirst();
     }
 
     RaftRequest.@Nullable Outbound getPendingRequest(int memberIndex) {
@@ -100,8 +101,19 @@ final class RequestChannel implements NetworkChannel {
     public CompletionStage<RaftResponse.Inbound> send(RaftRequest.Outbound request) {
         PendingRequest pending = new PendingRequest(request, new CompletableFuture<>());
         pendingByMember.put(request.destination().id(), pending);
-        unsentRequests.add(request);
+        int index = unsentRequests.size();
+        while (index > 0 && mustPrecede(request, unsentRequests.get(index - 1))) {
+            index--;
+        }
+        unsentRequests.add(index, request);
         return pending.response;
+    }
+
+    /** The library announces a leader in the order of an immutable set, which differs between JVMs. A simulation would not replay. */
+    private static boolean mustPrecede(RaftRequest.Outbound request, RaftRequest.Outbound queued) {
+        return request.data() instanceof BeginQuorumEpochRequestData
+                && queued.data() instanceof BeginQuorumEpochRequestData
+                && request.destination().id() < queued.destination().id();
     }
 
     @Override
