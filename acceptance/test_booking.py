@@ -186,6 +186,7 @@ class BookingTest(ClusterTestCase):
             self.assertIn("2 confirmed, 1 not_sent", summary)
             output = self.assert_command(0, "extend", "extra", self.request_id, "--duration", "5m")
             self.assertIn(f"d did not answer, so {self.request_id} stands for b/jelvane/{self.request_id}", output)
+            self.assertIn("scheduled", self.assert_command(0, "get", f"b/jelvane/{self.request_id}"))
             self.assertRegex(self.assert_command(2, "list"), f"(?s){new_id}.*incomplete, because d did not answer")
             self.assertIn("domain d gave no final answer", self.assert_command(2, "release", other_id, "--timeout", 5))
             self.assertIn("Released: 2", self.assert_command(0, "release", self.request_id))

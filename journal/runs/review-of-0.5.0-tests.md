@@ -11,25 +11,33 @@ It ran only the tests that this page says it ran. Of the new console tests it re
 | The stage `chaos` | It ran only on the image. JVM nodes, which `bwbroker node` starts, got only the scenarios that need JVM flags. | Every scenario runs on JVMs again, with the same preset and rate, and `image-chaos` repeats them on the image. All 31 jobs on JVMs pass. This row was added after the review ([CI](../decisions/ci-processor-time.md)). |
 | `DepositTest.laggingNeighbourGetsTheRecoveredDeposits` | Its successor had no further restore before the late deposit returns. | `WitnessTest.witnessesGetTheDepositsThatReturnLate` has both cases, and passes. |
 | `DepositTest.neighbourStoresDepositsUpToItsQuota` | No successor restarted the witness. | `WitnessWindowTest.windowStaysBoundedAcrossARestartOfTheWitness` passes. |
+| `FeedChecker` | A replacement of extra time that overlapped another part of its leg could count from its reservation instead of its segment. | [The product was wrong](../bugs/feed/feed-overlapping-parts.md), and the tolerance is gone. |
+| `FederationModel` | The arrival of a `REFUSED` counted as progress toward the deadline, for every attempt. | Only for an inherited attempt, which has no deadline. |
+| `test_booking` | No case read a qualified ID beside a silent origin. | `test_an_origin_that_is_down_stops_only_its_own_feeds` does. |
 
 Running the deleted `laggingNeighbourGetsTheRecoveredDeposits` on the new code showed a bug. A second restore from the same backup took back the deposits that `--abandon-deposits` had given up,
 and one displaced a reservation that had been confirmed since. `WitnessTest.abandonedDepositStaysAbandonedAfterAFurtherRestore` covers the fix. The remainder was [witness-9](../bugs/recovery/witness-9-abandoned-deposits-return.md).
 
-## Weaker, and left so
+## Following a decided change of the design
 
-| Check | What it accepts or omits now | Why it stays |
+These accept a history that the tests of `4c695a28` rejected, because the product now promises something else. The old assertion would fail on a correct product.
+
+| Check | What it accepts now | The decision |
 | --- | --- | --- |
 | `DeadCarrierChecker` | A restarted origin keeps an undecided attempt while a dead neighbour is one of fewer than three witnesses. Two cases of `RestartEvidenceTest` pin a live witness to avoid that. | It narrows promise 3, as the guarantees say. [recovery-26](../bugs/recovery/recovery-26-waiting-origin-commits.md) proves that the hold must wait. |
-| `RecoveryChecker` | An answer may be lost if the origin had no session with a witness. Before, any neighbour counted. | Only witnesses get deposits. |
-| `WitnessTest.answerWaitsForAWriteQuorumUntilItsTimeout` | A call is answered without its deposit after 2 s beside silent witnesses. `answerWaitsForOneConnectedNeighbour` required 503. | A stated limit of the guarantees. |
+| `RecoveryChecker` | An answer may be lost if the origin had no session with a witness. Before, any neighbour counted. | Only [witnesses](../decisions/witnesses.md) get deposits. |
+| `WitnessTest.answerWaitsForAWriteQuorumUntilItsTimeout` | A call is answered without its deposit after 2 s beside silent witnesses. `answerWaitsForOneConnectedNeighbour` required 503. | Without a current quorum, a domain answers from its own majority. The guarantees state that limit. |
 | `WriteOffLedgerChecker`, `WriteOffTest`, `test_money`, the audit | The two sides of a dead carrier may differ on a release that has crossed it. The audit accepts any credit up to the charge for a presumed hop behind an omitted domain, and a partial credit of a 410 there. | [Presumed credits](../decisions/presumed-credits.md). After the return, all ledgers must now agree. |
-| `DomainModel` | A credited record may change by an upstream presumption. | The earlier figures must remain in it. |
-| `FeedChecker` | A replacement of extra time that overlaps another part of its leg may count from its reservation instead of its segment. | Without this and the former tolerance for late reroutes, 2 of 300 seeds of `abstractBackendKeepsFeedInvariants` fail. The one that was read, 244, is this case. [The product was wrong](../bugs/feed/feed-overlapping-parts.md), and the tolerance is gone. |
-| `FederationModel` | The arrival of a `REFUSED` counts as progress toward the deadline, for every attempt. | The origin cannot act on it earlier. Seed 360 of `abstractBackendFinishesAroundADeadCarrier` failed that check before. |
+| `DomainModel` | A credited record may change by an upstream presumption. | The same. The earlier figures must remain in it. |
 | The audit's `ReplacedLoads` | The holds of a revision count once with all that it replaces or releases. | That is the fix of feed-42. |
-| `test_booking` | `release` of a plain ID, and `--label`, succeed beside a silent carrier. No case reads a qualified ID meanwhile. | [Silent origins](../decisions/silent-origins.md). |
-| `scripts/test-quick` | 20 seeds of two random tests, and no `OutageBudgetTest` | The stage `simulation` runs them whole. |
-| New seeds, `known-bugs/` | They are outside the gate, and jqwik has a fixed seed. | They failed commits by chance. |
+| `test_booking` | `release` of a plain ID, and `--label`, succeed beside a silent carrier. | [Silent origins](../decisions/silent-origins.md) |
+
+Two changes move tests, and loosen no assertion:
+
+| Check | Change | Reason |
+| --- | --- | --- |
+| `scripts/test-quick` | 20 seeds of two random tests, and no `OutageBudgetTest` | Its limit of 2 minutes. The stage `simulation` runs them whole. |
+| New seeds, `known-bugs/` | They are outside the gate, and jqwik has a fixed seed. So the gate no longer tries 8 new seeds of each random test with each commit. | They failed commits by chance. `scripts/explore-seeds` and `scripts/check-known-bugs` run them. |
 
 The audit ignores an adjustment whose reservation has no credit in that domain, since it may have read the credits first.
 
@@ -86,3 +94,45 @@ Two further reviewers, models that wrote none of them, read these and ran nothin
 | --- | --- | --- |
 | `CheckedFederation`, late reroutes | First any reroute of a running feed after a refusal for `capacity`. Then any whose total, scaled with the time, exceeded its present limit. | `ReroutePrices` computes the price and the limit of 4.5 s earlier from the offers, and requires a stored refusal. It does not read that refusal's reason, so `Rerouter` still stores only the first lasting one. `LateRerouteTest` has a reroute that it must accept, and one that it must reject and the old rule accepted. |
 | The temporary link of a closed border | The records returned with or without it. | `ExpiredFormerSessionTest` requires `unheard` until the link is added. The other test adds none, so it needs the former session. |
+
+## The changes after `7f58df24`
+
+Another model, which wrote none of them, read the changes of the existing tests up to `7b871210`. It made the corrections itself, and nobody else has read those.
+
+### Too lenient, and corrected
+
+| Check | It accepted | Now |
+| --- | --- | --- |
+| `DeadCarrierChecker` | It left what a recent reroute had replaced to the next check, which follows the write-off and 160 s more. A reroute that was dated by a fast clock stayed recent. | That release has 1 s of its own. |
+| `RecoveryChecker` | A group without its local member, if a sibling was committed without a witness. The origin need not have lost any data, and the witnesses could have caught up long before. | The origin must lose all disks, and must not have had current witnesses after 5 s of a session before that. |
+| `ReachabilityModel` | Once a `RELEASE` had been repeated, its path counted as silent even after the answer. | Only until the answer |
+| `FeedIntentModelTest` | It compared only undelivered time, and merged the product's segments first, which hid overlapping and split ones. | It compares the whole list. The product passes. |
+| `LinkRuleTest` | Every case repeated its call without a limit, where it had required the answer within 100 ms. | Only the case of the `timeout` repeats. |
+| `SlowLinkTest` | It counted the terms of the first leader, which may not have heard of an election. | The highest term of any running member |
+
+`CheckerExemptionTest` and `ReachabilityModelTest` have histories that the first three must accept, and histories that they must reject and did not. None of the corrections showed a bug of the product.
+
+### The old check was wrong
+
+| Check | Verdict |
+| --- | --- |
+| The first three above | Each [required more than the guarantees](../bugs/tests/checks-that-new-seeds-refuted.md). They still accept those histories, which the checkers of `4c695a28` rejected. |
+| `WriteOffLedgerChecker` | Promise 4 lets a ledger beyond the dead carrier differ while it is away. The exemption needs a credit from before the write-off. Each live border must still agree, and all ledgers after the return. |
+| `PriceChecker` | It is still an equality. It takes the time of the hold exactly where the arrival is over 60 s ahead of both clocks. |
+| `ReroutePrices` | It excuses a late reroute only if it was unaffordable before. It uses the product's `Billing`, which `MoneyModelTest` checks. |
+| `FeedChecker` | Each branch is an equality. It requires the request's interval where the reservation carries no other time, and an unchanged interval otherwise. |
+
+### As strict, or stricter
+
+| Tests | Verdict |
+| --- | --- |
+| `FeedIntentModelTest` | It has more kinds of calls, models the backup, and requires the booked time to equal the intent. Every history of the former test can still occur. |
+| `ConsoleFiguresIT` | The origin now refuses the stale terms, so the second purchase has the next ID. Nothing may be booked before it. |
+| `LoadRun`, `LoadClientTest` | Processors of up to 100 ms instead of 40; one more status that is repeated. The load's report counts a 408 under none of its retries. |
+| `SimulatedNetwork` | It adds slow start and delayed acknowledgements. Links without a round trip or a limit are as before. |
+| `SimulatedNode` | Only the next page of a job takes 1 ms. Timers still take no time, and a job that never ends leaves its call unanswered. `BoundedTurnTest` is new. |
+| `AdmissionTest`, `CreditTest`, the mutation `release-without-its-wait` | They follow the stated wait of a release. The bound of 660 s is tested from both sides, and the delayed commits wait 700 s to exceed it. |
+| `WitnessTest`, `WitnessRestartTest`, `DepositTest`, `DepositContentTest`, `RestoreDifferentialTest`, `ExpectedPathTest`, `DistributionIT`, `TlsSocketTest`, `PacerTest` | They have more cases, and every former assertion. |
+| The three deleted scripts of `known-bugs/` | Each showed a bug, and guarded no promise. `BoundedTurnTest`, `SlowLinkTest` and `LinkRuleTest` succeed them. These are simulations: no test of the gate throttles a real link or a real leader. |
+| The 12 jobs that the image stages omit | Their nodes get a flag for faults, which selects JVMs, as it did in `4c695a28`, or they restart as JVMs. No test opens stored data of an earlier release on the image, then or now. |
+| `model/origin.pml` | The leader may confirm before its decision is durable, and the answer waits instead. Every former behaviour remains, and no assertion has changed. |

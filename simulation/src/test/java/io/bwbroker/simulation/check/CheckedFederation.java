@@ -22,7 +22,7 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
     /** The third promise. */
     public static final long HOLD_RELEASE_TIMEOUT_MS = 10_000;
 
-    private static final long REROUTE_TIMEOUT_MS = 1_000;
+    static final long REROUTE_TIMEOUT_MS = 1_000;
 
     /** Two passes of the reroutes. */
     private static final long REROUTE_OBSERVATION_MS = 4_500;

@@ -16,11 +16,13 @@ import io.bwbroker.proto.WriteOffResult;
 import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.Federation;
 import io.bwbroker.simulation.federation.SimulatedNode;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Checks a federation in which the domain {@code deadId} stays down, and no other fault remains. */
@@ -104,23 +106,35 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId) {
         }
         createTimeoutChecker(startMs, exemptsCrossing, /* precedesResume= */ false)
                 .runForMs(settleMs);
-        // The next check covers what a reroute has only just replaced.
+        // What a reroute has only just replaced gets its own timeout.
         Set<String> recentIds = checked.listRecentRerouteIds();
+        List<BooleanSupplier> recentCompletions = new ArrayList<>();
         for (DomainModel domain : listLiveDomains()) {
             for (String id : earlierIds.get(domain)) {
                 Reservation reservation = domain.findReservation(id);
-                if (Outcomes.isPending(reservation) || reservation.getPhase() == Phase.RELEASING) {
-                    verify(
-                            recentIds.contains(id) || (exemptsCrossing && dependsOnDeadDomain(domain, id, reservation)),
-                            "%s has not finished %s",
-                            domain.getId(),
-                            reservation);
-                } else if (checked.model().isHonest(reservation)) {
-                    LedgerChecker.checkOutcome(checked.model(), domain.getId(), reservation);
+                if (isFinished(reservation)) {
+                    if (checked.model().isHonest(reservation)) {
+                        LedgerChecker.checkOutcome(checked.model(), domain.getId(), reservation);
+                    }
+                } else if (!exemptsCrossing || !dependsOnDeadDomain(domain, id, reservation)) {
+                    verify(recentIds.contains(id), "%s has not finished %s", domain.getId(), reservation);
+                    recentCompletions.add(() -> isFinished(domain.findReservation(id)));
                 }
             }
         }
         checked.client().checkAllAnswered();
+        verify(
+                checked.federation()
+                        .getScheduler()
+                        .runUntil(
+                                () -> recentCompletions.stream().allMatch(BooleanSupplier::getAsBoolean),
+                                CheckedFederation.REROUTE_TIMEOUT_MS),
+                "a reroute or its release has not finished: one of %s",
+                recentIds);
+    }
+
+    private static boolean isFinished(Reservation reservation) {
+        return !Outcomes.isPending(reservation) && reservation.getPhase() != Phase.RELEASING;
     }
 
     private TimeoutChecker createTimeoutChecker(long startMs, boolean exemptsCrossing, boolean precedesResume) {

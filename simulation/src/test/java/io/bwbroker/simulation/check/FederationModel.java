@@ -212,13 +212,17 @@ public final class FederationModel implements Observer {
     /** An inherited attempt has no deadline (rule 8), so its request's begins when the refusal arrives, however late that is. */
     @Override
     public void onSignalReceived(SimulatedNode node, Envelope envelope) {
+        reachability.recordArrival(node, envelope.signal());
         DomainModel receiver = domains.get(envelope.to());
         if (receiver == null || envelope.signal().getType() != Signal.Type.REFUSED) {
             return;
         }
         for (Hold hold : receiver.listHolds()) {
             Reservation request = receiver.findReservation(hold.getAllocation().getReservationId());
-            if (request != null && hold.getAttempt().equals(envelope.signal().getAttempt())) {
+            if (request != null
+                    && hold.getAttempt().equals(envelope.signal().getAttempt())
+                    && Envelope.parseAttempt(hold.getAttempt()).getTerm()
+                            < node.getDomain().getMaxLeaderTerm()) {
                 receiver.recordProgress(request, node.getSimulationTimeMs());
             }
         }

@@ -8,15 +8,16 @@ import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.FaultLog;
 import io.bwbroker.simulation.federation.SimulatedNode;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Records when a path was unreachable: one of its borders had no session, or its origin was paused or had to repeat an unanswered signal. That counts only together with an injected fault on the path. */
 final class ReachabilityModel {
     private static final long SILENCE_MS = 1_000;
+
+    /** {@code answerTimeMs} is {@code Long.MAX_VALUE} until the node that has last sent the {@code RELEASE} has its final answer. */
+    private record RepeatedRelease(SimulatedNode sender, long answerTimeMs) {}
 
     private final SetMultimap<SimulatedNode, List<Object>> sentSignals = HashMultimap.create();
 
@@ -29,8 +30,8 @@ final class ReachabilityModel {
     /** When the first {@code COMMIT} was sent, by reservation ID. */
     private final Map<String, Long> commitTimesMs = new HashMap<>();
 
-    /** The reservation IDs whose {@code RELEASE} their origin has repeated. */
-    private final Set<String> repeatedReleaseIds = new HashSet<>();
+    /** By reservation ID. */
+    private final Map<String, RepeatedRelease> repeatedReleases = new HashMap<>();
 
     private FaultLog faults;
 
@@ -39,11 +40,26 @@ final class ReachabilityModel {
         if (signal.getType() == Signal.Type.COMMIT) {
             commitTimesMs.putIfAbsent(Envelope.getReservationId(attempt), sender.getSimulationTimeMs());
         }
-        if (!sentSignals.put(sender, List.of(signal.getAttempt(), signal.getType()))) {
+        boolean isRepetition = !sentSignals.put(sender, List.of(signal.getAttempt(), signal.getType()));
+        if (isRepetition) {
             repetitionTimesMs.put(attempt.getDomainsList(), sender.getSimulationTimeMs());
-            if (signal.getType() == Signal.Type.RELEASE) {
-                repeatedReleaseIds.add(Envelope.getReservationId(attempt));
+        }
+        if (signal.getType() == Signal.Type.RELEASE) {
+            String id = Envelope.getReservationId(attempt);
+            if (isRepetition || repeatedReleases.containsKey(id)) {
+                repeatedReleases.put(id, new RepeatedRelease(sender, Long.MAX_VALUE));
             }
+        }
+    }
+
+    void recordArrival(SimulatedNode receiver, Signal signal) {
+        if (signal.getType() == Signal.Type.RELEASED && !signal.getCreditDeferred() && !repeatedReleases.isEmpty()) {
+            repeatedReleases.computeIfPresent(
+                    Envelope.getReservationId(Envelope.parseAttempt(signal.getAttempt())),
+                    (_, release) -> release.sender() == receiver
+                            ? new RepeatedRelease(
+                                    receiver, Math.min(release.answerTimeMs(), receiver.getSimulationTimeMs()))
+                            : release);
         }
     }
 
@@ -67,8 +83,9 @@ final class ReachabilityModel {
         }
         long commitMs = commitTimesMs.getOrDefault(replacementId, sinceMs);
         long minDisconnectedMs = Math.max(sinceMs, commitMs);
+        RepeatedRelease release = repeatedReleases.get(oldId);
         return (sinceMs <= commitMs + SILENCE_MS && commitMs + SILENCE_MS <= nowMs)
-                || repeatedReleaseIds.contains(oldId)
+                || (release != null && release.answerTimeMs() >= sinceMs)
                 || repetitionTimesMs.getOrDefault(path, Long.MIN_VALUE) >= sinceMs
                 || resumeTimesMs.getOrDefault(path.getFirst(), Long.MIN_VALUE) >= sinceMs
                 || IntStream.range(1, path.size())

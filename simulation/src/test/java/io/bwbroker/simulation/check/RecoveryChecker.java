@@ -50,6 +50,16 @@ public final class RecoveryChecker implements Observer {
     /** Bounds the delay between the start of a session and the neighbour's evidence. */
     private static final long EVIDENCE_DELAY_US = 50_000;
 
+    /** Witnesses that count as current have every deposit of this age. */
+    private static final long CATCH_UP_US = 5_000_000;
+
+    /** {@code lossCount} is that of {@code origin} at {@code timeUs}. */
+    private record UnwitnessedCommit(SimulatedDomain origin, long timeUs, int lossCount) {
+        boolean precedesLoss() {
+            return origin.getCommittedLog().getLossCount() > lossCount;
+        }
+    }
+
     private final Federation federation;
     /** The most advanced final answer, a refusal too, by reservation ID. */
     private final Map<String, Reservation> outcomes = new HashMap<>();
@@ -69,8 +79,8 @@ public final class RecoveryChecker implements Observer {
     /** The reservation IDs of the members within their origin, which only a deposit returns. */
     private final Set<String> localMemberIds = new HashSet<>();
 
-    /** The reservation IDs whose first {@code COMMIT} an isolated origin has sent, until their whole group is confirmed with a witness. */
-    private final Set<String> unwitnessedCommitIds = new HashSet<>();
+    /** By reservation ID, each first {@code COMMIT} of an isolated origin, until the witnesses have caught up or the whole group is confirmed with one. */
+    private final Map<String, UnwitnessedCommit> unwitnessedCommits = new HashMap<>();
 
     private final Set<ByteString> decidedAttempts = new HashSet<>();
 
@@ -82,6 +92,7 @@ public final class RecoveryChecker implements Observer {
     public void onStepFinished(SimulatedNode node) {
         if (node.isLeader() && hasWitnessSession(node)) {
             connectionTimesUs.putIfAbsent(node, federation.getScheduler().getTimeUs());
+            unwitnessedCommits.values().removeIf(commit -> hasReachedWitnesses(commit, node));
         } else {
             connectionTimesUs.remove(node);
         }
@@ -94,8 +105,23 @@ public final class RecoveryChecker implements Observer {
     public void onSignalSent(SimulatedNode node, Envelope envelope) {
         Signal signal = envelope.signal();
         if (signal.getType() == Signal.Type.COMMIT && decidedAttempts.add(signal.getAttempt()) && isIsolated(node)) {
-            unwitnessedCommitIds.add(Envelope.getReservationId(Envelope.parseAttempt(signal.getAttempt())));
+            SimulatedDomain origin = node.getDomain();
+            unwitnessedCommits.put(
+                    Envelope.getReservationId(Envelope.parseAttempt(signal.getAttempt())),
+                    new UnwitnessedCommit(
+                            origin,
+                            federation.getScheduler().getTimeUs(),
+                            origin.getCommittedLog().getLossCount()));
         }
+    }
+
+    private boolean hasReachedWitnesses(UnwitnessedCommit commit, SimulatedNode leader) {
+        if (commit.origin() != leader.getDomain() || commit.precedesLoss()) {
+            return false;
+        }
+        long startUs = Math.max(commit.timeUs(), connectionTimesUs.get(leader));
+        WitnessReport report = leader.getBroker().findLocalWitnessReport();
+        return federation.getScheduler().getTimeUs() - startUs >= CATCH_UP_US && report != null && report.hasQuorum();
     }
 
     public ClientCall<Reservation> reserve(String originId, String requestId, ReservationRequest request) {
@@ -271,9 +297,12 @@ public final class RecoveryChecker implements Observer {
         new CheckedFederation(federation, model, null).checkReplicasAgree();
     }
 
-    /** As {@link #isIsolated}: no other domain has a copy of a local member whose siblings were committed without a witness. */
+    /** As {@link #isIsolated}: no other domain has a copy of a local member whose sibling was committed without a witness before a loss of all disks. */
     private boolean mayBeLost(String memberId, List<String> memberIds) {
-        return localMemberIds.contains(memberId) && !Collections.disjoint(unwitnessedCommitIds, memberIds);
+        return localMemberIds.contains(memberId)
+                && memberIds.stream()
+                        .map(unwitnessedCommits::get)
+                        .anyMatch(commit -> commit != null && commit.precedesLoss());
     }
 
     /** Returns the empty string for the replacement of a reservation without a known outcome. */
@@ -324,7 +353,7 @@ public final class RecoveryChecker implements Observer {
             String id = CheckedClient.getReservationId(node.getDomain().getId(), member.getRequestId());
             recordAnswer(node, id, earlier.get(id), member);
             if (!isIsolated(node) && group.getReservationsList().stream().allMatch(Outcomes::isConfirmed)) {
-                unwitnessedCommitIds.remove(id);
+                unwitnessedCommits.remove(id);
             }
         }
     }

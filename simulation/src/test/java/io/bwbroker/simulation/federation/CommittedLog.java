@@ -20,6 +20,7 @@ public final class CommittedLog {
 
     private final List<Entry> entries = new ArrayList<>();
     private final Consumer<List<Write>> listener;
+    private int lossCount;
 
     /** {@code listener} receives the visible writes of each entry once, when the first node has applied it. */
     CommittedLog(Consumer<List<Write>> listener) {
@@ -37,6 +38,12 @@ public final class CommittedLog {
     /** Forgets the entries from {@code index} on, as a domain does that loses all of its disks. */
     void truncate(int index) {
         entries.subList(index, entries.size()).clear();
+        lossCount++;
+    }
+
+    /** Returns how often the domain has lost all of its disks. */
+    public int getLossCount() {
+        return lossCount;
     }
 
     void recordApplication(

@@ -256,15 +256,21 @@ class SlowLinkTest {
 
     /** Asks the leader for an entry of 200 kB twice a second, for 15 s. */
     private static int countElectionsUnderLoad(GroupFixture fixture) {
-        int initialLeader = fixture.group.findLeader();
-        int initialTerm = fixture.group.getStatus(initialLeader).term();
+        int initialTerm = getHighestTerm(fixture);
         for (int count = 0; count < 30; count++) {
             fixture.waitUntil("a member leads", () -> fixture.group.findLeader() >= 0);
             fixture.requestEntry(fixture.group.findLeader(), Urgency.AWAITED, 200_000);
             fixture.scheduler.runFor(500);
         }
         assertThat(fixture.getCommittedCount()).isPositive();
-        return fixture.group.getStatus(initialLeader).term() - initialTerm;
+        return getHighestTerm(fixture) - initialTerm;
+    }
+
+    private static int getHighestTerm(GroupFixture fixture) {
+        return fixture.getRunningMembers()
+                .map(index -> fixture.group.getStatus(index).term())
+                .max()
+                .orElseThrow();
     }
 
     @ParameterizedTest

@@ -7,9 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
-import com.google.common.collect.RangeMap;
 import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeMap;
 import com.google.common.collect.TreeRangeSet;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.feed.LegSegments;
@@ -24,6 +22,7 @@ import io.bwbroker.simulation.scenario.FeedIntentModel.Leg;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -90,12 +89,10 @@ class FeedIntentModelTest {
             String legId = leg == model.primary
                     ? ""
                     : Iterables.getOnlyElement(intent.getBackupsMap().keySet());
-            RangeMap<Long, String> segments = TreeRangeMap.create();
-            LegSegments.listSegments(intent, legId)
-                    .forEach(segment -> segments.putCoalescing(LegSegments.getTime(segment), segment.getRequestId()));
-            assertThat(segments.subRangeMap(undelivered).asMapOfRanges())
+            assertThat(LegSegments.listSegments(intent, legId))
+                    .map(segment -> Map.entry(LegSegments.getTime(segment), segment.getRequestId()))
                     .as("the segments of leg_id=%s after %s", legId, steps)
-                    .isEqualTo(leg.getSegments().subRangeMap(undelivered).asMapOfRanges());
+                    .containsExactlyElementsOf(leg.getSegments().asMapOfRanges().entrySet());
             RangeSet<Long> booked = TreeRangeSet.create();
             listParts(leg).forEach(part -> booked.add(Reservations.getInterval(part)));
             RangeSet<Long> expected = leg.getTime().subRangeSet(undelivered);

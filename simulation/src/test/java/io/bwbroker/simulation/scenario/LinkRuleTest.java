@@ -54,7 +54,7 @@ class LinkRuleTest {
     /** Only a search of all 4,900 routes could show that none meets this rule. */
     @Test
     void ruleThatCannotBeAnalysedEndsInATimeoutThatNamesIt() {
-        Reservation refused = reserveWithRule("links[0] + links[1] == 'direct'", 70);
+        Reservation refused = reserveUntilFinal(createParallelLinks(70), "links[0] + links[1] == 'direct'");
 
         assertThat(refused.getRefusal().getReason()).isEqualTo(Refusal.Reason.TIMEOUT);
         assertThat(refused.getEarlierRefusalsList())
@@ -98,26 +98,41 @@ class LinkRuleTest {
     }
 
     private static Reservation reserveWithRule(String expression, int linkCount) {
+        return reserveFeed(createParallelLinks(linkCount), "z", expression);
+    }
+
+    private static FederationSpec createParallelLinks(int linkCount) {
         FederationSpec spec =
                 new FederationSpec().addDomain("d0", 1).addDomain("m", 1).addDomain("z", 1);
         for (int index = 0; index < linkCount; index++) {
             spec.addLink("in" + index, "m", "d0", 10_000).addLink("out" + index, "m", "z", 10_000);
         }
-        return reserveFeed(spec, "z", expression);
+        return spec;
     }
 
+    /** Requires the answer within 100 ms, in which only a few routes can be tried. */
     private static Reservation reserveFeed(FederationSpec spec, String domainId, String expression) {
-        spec.editTerms(domainId)
-                .getAdmissionBuilder()
-                .addRulesBuilder()
-                .setName("path-rule")
-                .setExpression(expression);
-        Scenario scenario = new Scenario(spec, BrokerOptions.DEFAULT, Set.of());
+        return startWithRule(spec, domainId, expression)
+                .reserve("feed", createRequest())
+                .getValue();
+    }
+
+    private static Reservation reserveUntilFinal(FederationSpec spec, String expression) {
+        Scenario scenario = startWithRule(spec, "z", expression);
         ClientCall<Reservation> call;
         do {
             call = scenario.reserve("feed", createRequest());
             scenario.federation.getScheduler().runUntil(call::isAnswered, 7_000);
         } while (call.getValue().getPhase() == Reservation.Phase.UNDECIDED);
         return call.getValue();
+    }
+
+    private static Scenario startWithRule(FederationSpec spec, String domainId, String expression) {
+        spec.editTerms(domainId)
+                .getAdmissionBuilder()
+                .addRulesBuilder()
+                .setName("path-rule")
+                .setExpression(expression);
+        return new Scenario(spec, BrokerOptions.DEFAULT, Set.of());
     }
 }
