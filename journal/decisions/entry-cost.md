@@ -83,7 +83,7 @@ A block trace of a kickoff of 12 s, on a busy machine, shows a device that works
 | A store flush | 5,600 | 0.60; 2.0 | 1,329 |
 
 Zeroing was 1,019 of about 2,900 MB. An entry fills less than half of its block, and checkpoints count only its content, so a log grows for about a minute before it reuses a segment.
-A flush ends with one sync of 0.5 to 1.5 MB for each file. Of 18 stalls over 2 ms, 6 began with a flush, 3 with zeroing, 2 with another process's discard, and 7 with nothing large.
+A flush ends with one sync of 0.5 to 1.5 MB for each file. Of 18 stalls over 2 ms, 5 began with a flush, 3 with zeroing, 2 with another process's discard, and 8 with small writes.
 The members' progress records are 3% of the syncs.
 
 | One federation each, with a first burst and four more | p50 | p99 of the first | p99 of the others | MB/s | Background threads, µs per entry |
