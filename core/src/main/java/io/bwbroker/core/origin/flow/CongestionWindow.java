@@ -70,16 +70,18 @@ final class CongestionWindow {
 
     /** Grows the window by up to 1 for an early answer, and shrinks it by 1 for each further target that a late one took. */
     void recordRoundTrip(Route route, long roundTripMs, int activeCount, long nowMs) {
-        adaptSize(getBase(basesByRoute, route.domains(), MAX_BASE_ROUND_TRIP_MS), roundTripMs, activeCount, nowMs);
+        adaptSize(getBase(basesByRoute, route.domains(), MAX_BASE_ROUND_TRIP_MS), 0, roundTripMs, activeCount, nowMs);
     }
 
-    /** As {@link #recordRoundTrip}, for a release across {@code domains}. */
-    void recordReleaseRoundTrip(List<String> domains, long roundTripMs, int activeCount, long nowMs) {
-        adaptSize(getBase(releaseBasesByRoute, domains, 2 * MAX_BASE_ROUND_TRIP_MS), roundTripMs, activeCount, nowMs);
+    /** As {@link #recordRoundTrip}, for a release across {@code domains}, each of which adds {@code pacingDelayMs} however small the window is. */
+    void recordReleaseRoundTrip(
+            List<String> domains, int pacingDelayMs, long roundTripMs, int activeCount, long nowMs) {
+        Base base = getBase(releaseBasesByRoute, domains, 2 * MAX_BASE_ROUND_TRIP_MS);
+        adaptSize(base, domains.size() * pacingDelayMs, roundTripMs, activeCount, nowMs);
     }
 
-    private void adaptSize(Base base, long roundTripMs, int activeCount, long nowMs) {
-        targetMs = 2 * updateBaseMs(base, roundTripMs, nowMs) + targetDelayMs.getAsInt();
+    private void adaptSize(Base base, int extraDelayMs, long roundTripMs, int activeCount, long nowMs) {
+        targetMs = 2 * updateBaseMs(base, roundTripMs, nowMs) + targetDelayMs.getAsInt() + extraDelayMs;
         changeSize(1 - (double) roundTripMs / targetMs, activeCount);
     }
 

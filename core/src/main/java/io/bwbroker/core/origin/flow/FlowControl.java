@@ -125,7 +125,11 @@ public final class FlowControl {
 
     /** On a busy machine, pacing and the wait for processors delay a round trip however small the window is. */
     int getTargetDelayMs() {
-        return options.targetDelayMs() + 3 * environment.getPacingDelayMs();
+        return options.targetDelayMs() + 3 * getPacingDelayMs();
+    }
+
+    int getPacingDelayMs() {
+        return environment.getPacingDelayMs();
     }
 
     public void countRefusal(String customer) {

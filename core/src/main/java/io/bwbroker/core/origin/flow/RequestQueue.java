@@ -84,7 +84,8 @@ public final class RequestQueue {
         }
 
         public void recordReleaseRoundTrip(List<String> domains, long roundTripMs) {
-            window.recordReleaseRoundTrip(domains, roundTripMs, activeCount, scheduler.getMonotonicMs());
+            window.recordReleaseRoundTrip(
+                    domains, control.getPacingDelayMs(), roundTripMs, activeCount, scheduler.getMonotonicMs());
         }
 
         /** Records any signal from the path. */
