@@ -82,6 +82,7 @@
 - [The CPU of a setup near capacity](decisions/cpu-per-setup.md)
 - [The sustained rate is far below the capacity](decisions/sustained-rate.md)
 - [What an HTTP call costs, in the node and in the generator](decisions/call-cost.md)
+- [What a change of a feed costs](decisions/change-cost.md)
 - [A short signal path](decisions/signal-path.md)
 - [Plain objects and flat codecs on a setup's path](decisions/flat-records.md)
 - [A transit leader's state thread](decisions/state-thread.md)
