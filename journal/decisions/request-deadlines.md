@@ -10,7 +10,7 @@ costs 0.8 ms of CPU and eight disk requests. So the question is which rule gives
 - Each record is due at a share of one budget that counts from its request's arrival: holds at 40%, commits at 80% and the confirmation at 100%. Time that an early round has saved lets the next one collect more records,
   and a request that has met a stall skips the remaining waits. The arrival time is already in every attempt, so no format changes.
 - The origin acts on `COMMITTED` before its decision is durable. The confirmation follows the decision in the same log, and every answer waits for that. `model/origin.pml` now has this order.
-- The budget is twice the pacing delay plus twice the domain's recent round. A slow disk or busy host thus moves the deadlines later, which lowers the entries. Fixed deadlines would do the opposite: every record would be overdue, and leave at once.
+- The budget is five thirds of the pacing delay plus twice the domain's recent round. A slow disk or busy host thus moves the deadlines later, which lowers the entries. Fixed deadlines would do the opposite: every record would be overdue, and leave at once.
 - No record waits longer than the pacing delay, so an idle machine adds nothing, and an origin whose clock is ahead costs what it did. One whose clock is behind, or a long path, makes its records leave at once.
 - Near saturation even an overdue record waits, and from a delay of 20 ms the deadlines have no effect.
 
@@ -57,4 +57,18 @@ for each run, 80,000 preloaded, and the second of two bursts of 4 s at 3,000/s. 
 | 9.5 ms | 17.7 / 32.3 / 14.5; 18.9 / 34.0 / 14.4; 18.7 / 30.3 / 14.5 | 9,800 to 10,000 |
 
 The medians follow the model. The p99 does not: at 60,000 requests a second the shared disk is near its limit, and each stall takes long to drain. The first burst after the preload had a p99 of 30 to 63 ms,
-and of 55 to 100 with the old rule. So the budget is 18 ms and two rounds.
+and of 55 to 100 with the old rule.
+
+## With cheaper entries and huge pages
+
+One run each on 32 Intel cores with a faster disk, beside a few cores of other work. Cells are both bursts. The load was at the knee of the pacing curve, so the delay was probably below 9 ms at times.
+
+| Budget, besides two rounds | Bursts | Entries/s |
+| --- | --- | --- |
+| The old rule | 27.1 / 34.7 / 7.3; 26.9 / 32.2 / 7.0 | 5,900 |
+| 2 delays, twice | 19.6 / 23.7 / 7.5; 19.0 / 22.8 / 7.5; 20.0 / 24.0 / 8.2; 20.0 / 23.9 / 8.9 | 7,300; 6,900 |
+| 2 delays, a young generation of 96 MiB | 18.8 / 21.9 / 7.2; 19.0 / 22.3 / 7.9 | 7,400 |
+| 2 delays, sockets read at most every 0.3 ms | 20.1 / 24.8 / 9.0; 20.0 / 23.5 / 8.9 | 7,200 |
+| **5/3 delays** | 16.7 / 20.0 / 8.1; 16.3 / 19.4 / 8.3 | 8,300 |
+
+The p99 is the main goal, so the budget is 5/3 delays. The larger young generation may gain 1 ms, which is within the noise, and would cost up to 17 GiB.

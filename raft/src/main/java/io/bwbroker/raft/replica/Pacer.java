@@ -19,6 +19,9 @@ final class Pacer {
     private static final List<Point> CURVE =
             List.of(new Point(15, 0), new Point(22, 9), SATURATION, new Point(80, 32), new Point(100, 40));
 
+    /** The time that all rounds of a request may spend collecting records, in entry delays. See journal/decisions/request-deadlines.md. */
+    private static final double BUDGET_FACTOR = 5.0 / 3;
+
     private Pacer() {}
 
     /**
@@ -34,7 +37,7 @@ final class Pacer {
      * a slow disk or a busy host leaves as much time to collect records as a fast one.
      */
     static int computeBudgetMs(int entryDelayMs, double roundMs) {
-        return (int) Math.round(2 * (entryDelayMs + roundMs));
+        return (int) Math.round(BUDGET_FACTOR * entryDelayMs + 2 * roundMs);
     }
 
     /** Returns the delay that even an overdue record has. At twice the delay of {@link #SATURATION}, deadlines no longer matter. */

@@ -21,7 +21,7 @@ class PacerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 0, 0", "9, 1.5, 21", "9, 6, 30"})
+    @CsvSource({"0, 0, 0", "9, 1.5, 18", "9, 6, 27"})
     void slowRoundsExtendTheBudget(int entryDelayMs, double roundMs, int expectedBudgetMs) {
         assertThat(Pacer.computeBudgetMs(entryDelayMs, roundMs)).isEqualTo(expectedBudgetMs);
     }

@@ -16,7 +16,7 @@ class DeadlineTest {
     @CsvSource({
         "an idle machine adds no delay, 0, 0, 0, 3",
         "a new request waits for the pacing delay, 35, 0, 9, 12",
-        "an older request waits for the rest of its budget, 35, 14, 3, 7",
+        "an older request waits for the rest of its budget, 35, 11, 3, 7",
         "an overdue request does not wait, 35, 150, 0, 3",
         "an origin whose clock is ahead costs the pacing delay, 35, -60000, 9, 12",
         "a saturated machine ignores deadlines, 100, 150, 40, 44"
