@@ -42,6 +42,7 @@ final class HoldHandler {
     private final RefusalRecorder refusals;
     private final CommitReceipts receipts;
     private final ReplacedAllocations replaced;
+    private final PendingConfirmations confirmations;
     private final ContentionQueue queue = new ContentionQueue();
     private Consumer<Hold> overlapListener = _ -> {};
     private boolean queueCheckPending;
@@ -56,7 +57,9 @@ final class HoldHandler {
             OfferSigner signer,
             RefusalRecorder refusals,
             CommitReceipts receipts,
-            ReplacedAllocations replaced) {
+            ReplacedAllocations replaced,
+            PendingConfirmations confirmations) {
+        this.confirmations = confirmations;
         this.replaced = replaced;
         this.participations = participations;
         this.log = log;
@@ -92,7 +95,7 @@ final class HoldHandler {
         }
     }
 
-    /** Passes the HOLD on without waiting for replication, or votes if the path ends here. */
+    /** Passes the HOLD on without waiting for its own record, or votes if the path ends here. */
     void forwardHold(Participation participation) {
         if (participation.local.isLast()) {
             onHeld(participation, OfferList.EMPTY);
@@ -100,6 +103,13 @@ final class HoldHandler {
             sender.sendDownstream(
                     participation.local,
                     participation.local.createPlainSignal(Signal.Type.HOLD, OfferList.EMPTY, ReceiptList.EMPTY));
+        } else if (confirmations.containsReplacedAttempt(participation.local.context())) {
+            // Rule 7: the receivers free what that attempt replaces; see endEarlierOverlaps.
+            log.runWhenAllDurable(() -> {
+                if (!participation.removed && participation.isHolding()) {
+                    forwardHold(participation);
+                }
+            });
         } else {
             Signal.Type type = participation.recovering ? Signal.Type.RECOVER : Signal.Type.HOLD;
             sender.sendDownstream(participation.local, createSignal(type, participation.local));

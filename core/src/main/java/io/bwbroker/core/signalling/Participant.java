@@ -46,6 +46,7 @@ public final class Participant implements NeighbourListener {
     private final SignalFilter filter;
     private final FeatureLevels featureLevels;
     private final SignalSender sender;
+    private final PendingConfirmations confirmations;
     private final HoldHandler holds;
     private final CommitHandler commits;
     private final ReleaseHandler releases;
@@ -95,6 +96,7 @@ public final class Participant implements NeighbourListener {
                 sealer,
                 featureLevels,
                 local -> presumedListener.accept(local));
+        confirmations = new PendingConfirmations(log);
         holds = new HoldHandler(
                 participations,
                 log,
@@ -105,7 +107,8 @@ public final class Participant implements NeighbourListener {
                 signer,
                 refusals,
                 receipts,
-                releases.replaced());
+                releases.replaced(),
+                confirmations);
         votes = new VoteCollector(participations, log, holds, refusals);
 
         commits = new CommitHandler(
@@ -171,6 +174,12 @@ public final class Participant implements NeighbourListener {
             appender.accept(timeMs);
             holds.scheduleQueueCheck();
         };
+    }
+
+    /** {@code appender} appends the confirmation of {@code members}. A {@code HOLD} that replaces one of them waits until it is durable. */
+    public void appendConfirmation(List<Reservation> members, Runnable appender) {
+        confirmations.appendConfirmation(
+                members.stream().map(Reservation::getAttempt).toList(), appender);
     }
 
     public void sendCommit(LocalAttempt local) {

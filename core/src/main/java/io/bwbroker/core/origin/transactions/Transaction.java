@@ -517,7 +517,8 @@ public final class Transaction {
                 draft, changes, committed, Objects.requireNonNullElse(deferredOutages, ImmutableMultimap.of()));
         draft.start(() -> {
             confirmation = null;
-            transactions.publishConfirmation(draft, changes, committed);
+            transactions.participant.appendConfirmation(
+                    committed, () -> transactions.publishConfirmation(draft, changes, committed));
             members.forEach(member -> member.reservation = getStored(member));
             transactions.pendingReleases.startReleases(releasing, this::finishConfirmed);
         });
