@@ -85,6 +85,7 @@
 - [What a change of a feed costs](decisions/change-cost.md)
 - [A short signal path](decisions/signal-path.md)
 - [Plain objects and flat codecs on a setup's path](decisions/flat-records.md)
+- [The cost of a release, and the final whistle](decisions/release-cost.md)
 - [A transit leader's state thread](decisions/state-thread.md)
 - [I/O threads for a node with cores of its own](decisions/io-threads.md)
 - [Peer I/O path: sockets and BoringSSL without Netty's pipeline](decisions/peer-io-path.md)

@@ -14,3 +14,4 @@ the time since that request's arrival. The announcements, their timer and both t
 
 **Test.** `AdmissionTest.waitingReleaseKeepsTheTimeOfItsCallInEveryDomain`, with a failover in each domain. `acceptsEarlierTimeOnlyWithinTheStatedWait` replaces the test of announcements, with the same bounds.
 Three tests of a [late takeover](money-12-delayed-commit.md) in `CreditTest` delayed a commit by 70 s, after which every domain now takes the replacement's time. They delay it by 700 s, and assert the same.
+A review found that `attestedCreditIsRecoveredFromDownstream` had kept its 70 s, and so passed without any attestation. It now asserts that the release was late.
