@@ -97,7 +97,7 @@ Two further reviewers, models that wrote none of them, read these and ran nothin
 
 ## The changes after `7f58df24`
 
-Another model, which wrote none of them, read the changes of the existing tests up to `7b871210`. It made the corrections itself, and nobody else has read those.
+Another model, which wrote none of them, read the changes of the existing tests up to `50016c18`. It made the corrections itself, and nobody else has read those.
 
 ### Too lenient, and corrected
 
@@ -132,7 +132,8 @@ Another model, which wrote none of them, read the changes of the existing tests 
 | `SimulatedNetwork` | It adds slow start and delayed acknowledgements. Links without a round trip or a limit are as before. |
 | `SimulatedNode` | Only the next page of a job takes 1 ms. Timers still take no time, and a job that never ends leaves its call unanswered. `BoundedTurnTest` is new. |
 | `AdmissionTest`, `CreditTest`, the mutation `release-without-its-wait` | They follow the stated wait of a release. The bound of 660 s is tested from both sides, and the delayed commits wait 700 s to exceed it. |
-| `WitnessTest`, `WitnessRestartTest`, `DepositTest`, `DepositContentTest`, `RestoreDifferentialTest`, `ExpectedPathTest`, `DistributionIT`, `TlsSocketTest`, `PacerTest` | They have more cases, and every former assertion. |
+| `WitnessTest`, `WitnessRestartTest`, `DepositTest`, `DepositContentTest`, `RestoreDifferentialTest`, `ExpectedPathTest`, `DistributionIT`, `TlsSocketTest` | They have more cases, and every former assertion. |
 | The three deleted scripts of `known-bugs/` | Each showed a bug, and guarded no promise. `BoundedTurnTest`, `SlowLinkTest` and `LinkRuleTest` succeed them. These are simulations: no test of the gate throttles a real link or a real leader. |
 | The 12 jobs that the image stages omit | Their nodes get a flag for faults, which selects JVMs, as it did in `4c695a28`, or they restart as JVMs. No test opens stored data of an earlier release on the image, then or now. |
+| `PacerTest`, `DeadlineTest` | They follow the shorter budget of a request, with the same precision. |
 | `model/origin.pml` | The leader may confirm before its decision is durable, and the answer waits instead. Every former behaviour remains, and no assertion has changed. |
