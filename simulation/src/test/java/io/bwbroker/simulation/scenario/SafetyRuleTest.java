@@ -11,6 +11,7 @@ import static io.bwbroker.proto.Signal.Type.REFUSED;
 import static io.bwbroker.proto.Signal.Type.RELEASED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.Hold;
@@ -21,6 +22,7 @@ import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.FederationSpec;
 import io.bwbroker.simulation.federation.SimulatedNode;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -264,6 +266,21 @@ class SafetyRuleTest {
         ClientCall<Reservation> call = scenario.reserve("r", 6_000);
         scenario.runForMs(7_000);
         assertUnavailable(call);
+    }
+
+    @Test
+    void rule8LeavesTombstoneForInheritedHoldOfGroup() {
+        scenario.dropTypes(HELD);
+        scenario.client.reserveGroup(
+                scenario.getLeader("d0"), "g", Map.of("r", Scenario.createRequest("d0", "d2", 1_000)));
+        scenario.runUntilSettled();
+        ByteString attempt = scenario.listSent("d0", "d1", HOLD).getFirst().getAttempt();
+
+        scenario.crashLeader("d0");
+
+        assertThat(scenario.getModel("d0").findHold(attempt)).isNull();
+        assertThat(scenario.getModel("d0").findAttemptRecord(attempt)).isNotNull();
+        scenario.finishAndExpect("r", CONFIRMED);
     }
 
     @Test
