@@ -81,6 +81,7 @@
 - [A cheaper entry: the library's polls, the inode write and the disk's stalls](decisions/entry-cost.md)
 - [The CPU of a setup near capacity](decisions/cpu-per-setup.md)
 - [The sustained rate is far below the capacity](decisions/sustained-rate.md)
+- [Why a burst above 27,000 setups/s collapsed](decisions/rate-collapse.md)
 - [What an HTTP call costs, in the node and in the generator](decisions/call-cost.md)
 - [What a change of a feed costs](decisions/change-cost.md)
 - [A short signal path](decisions/signal-path.md)

@@ -116,7 +116,11 @@ class ArchitectureTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"org.apache.kafka.., io.bwbroker.raft..", "org.rocksdb.., io.bwbroker.raft.storage.."})
+    @CsvSource({
+        "org.apache.kafka.., io.bwbroker.raft..",
+        "org.rocksdb.., io.bwbroker.raft.storage..",
+        "io.airlift.., io.bwbroker.raft.replica.."
+    })
     void libraryIsConfinedToOnePackage(String libraryPackage, String ownerPackage) {
         noClasses()
                 .that()

@@ -11,7 +11,8 @@ import io.bwbroker.raft.storage.Sectors;
  */
 @Immutable
 public record LogOptions(int firstSegmentBytes, int maxSegmentBytes, int cacheBytes) {
-    public static final LogOptions DEFAULT = new LogOptions(512 << 10, 4 << 20, computeCacheBytes());
+    /** A log occupies about two segments more than its content, and new blocks are slow on a virtual disk (journal/decisions/rate-collapse.md). */
+    public static final LogOptions DEFAULT = new LogOptions(512 << 10, 1 << 20, computeCacheBytes());
 
     /** Returns 1 MiB for each 512 MiB of heap, within 1 to 16 MiB, because a larger node has larger entries. */
     private static int computeCacheBytes() {

@@ -32,7 +32,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 final class SegmentDirectory implements AutoCloseable {
     private static final int FORMAT_VERSION = 1;
     private static final String MANIFEST_NAME = "manifest";
-    private static final int MAX_SPARE_COUNT = 8;
+    private static final int MAX_SPARE_COUNT = 32;
     private static final int ZEROING_STEP_BYTES = 128 << 10;
 
     private final Path directory;

@@ -66,7 +66,7 @@ final class EntryApplier {
         }
     }
 
-    /** Returns the size of the log that was applied since start-up. */
+    /** Returns the size of the log that was applied since start-up, before compression. */
     long getAppliedBytes() {
         return appliedBytes;
     }
@@ -96,8 +96,7 @@ final class EntryApplier {
         Proposal proposal = proposals.peek();
         if (proposal != null && proposal.offset == position.offset()) {
             entryConsumer.accept(proposal.entry);
-            markApplied(
-                    new LogPosition(proposal.offset + 1, proposal.term), proposal.entry.length + RECORD_OVERHEAD_BYTES);
+            markApplied(new LogPosition(proposal.offset + 1, proposal.term), proposal.entry.length);
         } else {
             applyFromLog(limitOffset);
         }
@@ -114,21 +113,23 @@ final class EntryApplier {
                 throw new IllegalStateException(
                         "batch has baseOffset=" + batch.baseOffset() + ", expected " + position.offset());
             }
+            int entryBytes = 0;
             if (!batch.isControlBatch()) {
                 for (Record record : batch) {
                     byte[] entry = EntrySerde.decodeEntry(record.value());
                     if (entry != EntrySerde.BARRIER) {
                         entryConsumer.accept(entry);
+                        entryBytes += entry.length;
                     }
                 }
             }
-            markApplied(new LogPosition(batch.nextOffset(), batch.partitionLeaderEpoch()), batch.sizeInBytes());
+            markApplied(new LogPosition(batch.nextOffset(), batch.partitionLeaderEpoch()), entryBytes);
         }
     }
 
-    private void markApplied(LogPosition newPosition, int byteCount) {
+    private void markApplied(LogPosition newPosition, int entryBytes) {
         position = newPosition;
-        appliedBytes += byteCount;
+        appliedBytes += entryBytes + RECORD_OVERHEAD_BYTES;
         store.markApplied(position);
         while (!proposals.isEmpty() && proposals.element().offset < position.offset()) {
             proposals.remove();

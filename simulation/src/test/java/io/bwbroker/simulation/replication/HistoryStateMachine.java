@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.SplittableRandom;
 
 /**
  * Stores each entry as a row, and checks the {@link StateMachine} contract and that all members agree with one shared
@@ -156,7 +157,10 @@ final class HistoryStateMachine implements StateMachine {
         arrivalMs = NO_DEADLINE;
         long value = history.nextValue++;
         proposedValues.add(value);
-        byte[] entry = ByteBuffer.allocate(entryBytes).putLong(value).array();
+        // Random bytes keep their size in the log and on the network, where zeros would be compressed.
+        byte[] entry = new byte[entryBytes];
+        new SplittableRandom(value).nextBytes(entry);
+        ByteBuffer.wrap(entry).putLong(value);
         lastProposedEntry = new WeakReference<>(entry);
         return entry;
     }
