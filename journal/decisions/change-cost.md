@@ -59,6 +59,21 @@ Three changes remove waits:
 **A replacement reaches 2.5 setups there only because the setup has become dearer.** Its own CPU time is unchanged. The likely cause is that the deadlines buy their latency with more entries at this low rate; the entries were not counted.
 Neither release keeps up with 500 changes of bandwidth a second on this federation: they finish 386 and 435.
 
+`scripts/bench-calls jelvane 2000 4`, one run of the new release alone, on a quiet machine and without its audit:
+
+| Call | CPU, ms | In setups | Finished a second | p50 and p99, ms |
+| --- | --- | --- | --- | --- |
+| Setup | 4.7 | 1 | 1,990 | 21, 26 |
+| Extension | 8.0 | 1.7 | 1,974 | 51, 186 |
+| Release | 5.9 | 1.2 | 1,969 | 56, 96 |
+| Replacement | 11.6 | 2.45 | 1,885 | 274, 573 |
+| Extension of a protected feed | 9.9 | 2.1 | 1,940 | 113, 158 |
+| Its release | 10.7 | 2.25 | 1,608 | 418, 3,113 |
+| A change of its bandwidth | 27.9 | 5.9 | 679 | 3,637, 10,093 |
+
+The last row is above the capacity, and includes the cost of 1,858 answers 429. At this rate a setup's CPU time is mostly that of its entries. Near the capacity a setup is much cheaper, so the ratios
+will be higher there. That case and the CPU time of a reroute were not measured.
+
 ## Not built
 
 | Option | Expected gain, from the profiles | Why not |
