@@ -41,7 +41,7 @@ A mixed run had 18,000 to 29,000 calls and 11 to 20 faults. From seed 9602 on, t
 
 | Load | d679983f | With the fixes of witness-14 and -15 |
 | --- | --- | --- |
-| Mixed | 9501 to 9505: 4 clean. In 9502 a confirmed revision was refused: [witness-15](../bugs/recovery/witness-15-rollback-refuses-confirmed-group.md). | 9511 to 9514: all clean |
+| Mixed | 9501 to 9505: 4 clean. In 9502 a confirmed revision was refused: [witness-15](../bugs/recovery/witness-15-rollback-refuses-confirmed-group.md). | 9511 to 9515: all clean |
 | Comparison, two losses each | 9601 to 9604: 3 clean. 9602 has the last row below. | 9611 to 9615: all clean |
 | Reproductions of witness-1 to -5 | Not run | 5 of 5 pass; 4 of 4 without their trigger |
 
