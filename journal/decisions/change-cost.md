@@ -6,7 +6,7 @@ At 4c695a28, in a closed loop on 60 domains of one node, a setup took 1.2 ms of 
 The target for a replacement or reroute was 2.5 setups.
 
 `scripts/bench-calls` now measures each kind of call through the API, `bench-outage reroutes` a reroute, and `SignalPathBenchmark` the handlers in one process.
-All figures here are from JVMs with C1, on a machine of 32 cores that other jobs shared.
+Unless stated, the figures are from JVMs with C1, on a machine of 32 cores that other jobs shared.
 
 ## Roofline
 
@@ -72,7 +72,10 @@ Neither release keeps up with 500 changes of bandwidth a second on this federati
 | A change of its bandwidth | 27.9 | 5.9 | 679 | 3,637, 10,093 |
 
 The last row is above the capacity, and includes the cost of 1,858 answers 429. At this rate a setup's CPU time is mostly that of its entries. Near the capacity a setup is much cheaper, so the ratios
-will be higher there. That case and the CPU time of a reroute were not measured.
+will be higher there. That case was not measured.
+
+One run on the native image, on a busy machine, **missed the target**. At 2,000 calls a second a setup took 2.5 to 3.0 ms, and a replacement 9.4 ms, of which only 794 finished a second.
+Two outages of 3,000 feeds took 11.6 and 11.5 ms for each reroute, or about four setups. These times include the 0.5 cores of the idle nodes.
 
 ## Not built
 
