@@ -137,3 +137,5 @@ Another model, which wrote none of them, read the changes of the existing tests 
 | The 12 jobs that the image stages omit | Their nodes get a flag for faults, which selects JVMs, as it did in `4c695a28`, or they restart as JVMs. No test opens stored data of an earlier release on the image, then or now. |
 | `PacerTest`, `DeadlineTest` | They follow the shorter budget of a request, with the same precision. |
 | `model/origin.pml` | The leader may confirm before its decision is durable, and the answer waits instead. Every former behaviour remains, and no assertion has changed. |
+| The mutation `witness-inherited-abort-without-tombstone` | **Weaker.** Since witness-15 its former test passes without the tombstone, with all of its assertions. The new one asserts only that the tombstone exists, and shows no promise that fails without it. |
+| `HistoryStateMachine` pads with random bytes | As strict. The simulated replication therefore has no compressed entry; only nodes under load have those in a failover. |

@@ -9,6 +9,7 @@ recovery skipped the commit that the next domain returned, because it had a reco
 **Fix.** Until it admits, the origin drops such a hold without a tombstone and sends no `ABORT`. The later domains inquire, and a trace settles their holds.
 
 **What failed.** That alone brought back witness-2: the hold then waited for a dead neighbour that a sibling may have crossed. If the origin has the request stored, it now waits only for a quorum of its witnesses, which knows every answered group.
-A group that had no answer can then lose a held member while another is committed. The origin negotiates that member again when the commit returns.
+A group that had no answer can then lose a held member while another is committed. The origin negotiates that member again when the commit returns. If its capacity has been sold by then, the group stays partial.
+A review found that by reading, and no test has the sale. The only alternative that we know keeps the hold for as long as a neighbour off its path is down, which breaks promise 3.
 
 **Test.** `UndecidedGroupRollbackTest`, with whole and partial commits, and with a witness that does or does not know of the loss.
