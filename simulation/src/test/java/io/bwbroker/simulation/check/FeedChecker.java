@@ -14,6 +14,7 @@ import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedLeg;
 import io.bwbroker.proto.FeedSegment;
+import io.bwbroker.proto.FeedSegmentList;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.simulation.federation.Envelope;
 import java.util.Comparator;
@@ -201,6 +202,11 @@ final class FeedChecker {
     /** Returns whether the leg needs {@code part} from {@code nowS} on for more than {@code extraTime}, or that is another reservation's. */
     private boolean carriesOtherTime(Reservation part, List<FeedSegment> extraTime, FeedIntent intent, long nowS) {
         RangeSet<Long> needed = new LegSegments(intent, part.getLegId()).getTime();
+        // A stored row omits the main time of a leg that fills the feed's interval.
+        FeedSegmentList stored = intent.getSegmentsMap().get(part.getLegId());
+        if (stored == null || stored.getFillsInterval()) {
+            needed.add(Range.closedOpen(intent.getStartS(), intent.getEndS()));
+        }
         needed.remove(Range.lessThan(nowS));
         extraTime.forEach(segment -> needed.remove(LegSegments.getTime(segment)));
         listMembers(part.getFeedId()).stream()
