@@ -14,7 +14,6 @@ import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedLeg;
 import io.bwbroker.proto.FeedSegment;
-import io.bwbroker.proto.FeedSegmentList;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.simulation.federation.Envelope;
 import java.util.Comparator;
@@ -203,8 +202,7 @@ final class FeedChecker {
     private boolean carriesOtherTime(Reservation part, List<FeedSegment> extraTime, FeedIntent intent, long nowS) {
         RangeSet<Long> needed = new LegSegments(intent, part.getLegId()).getTime();
         // A stored row omits the main time of a leg that fills the feed's interval.
-        FeedSegmentList stored = intent.getSegmentsMap().get(part.getLegId());
-        if (stored == null || stored.getFillsInterval()) {
+        if (intent.getSegmentsOrThrow(part.getLegId()).getFillsInterval()) {
             needed.add(Range.closedOpen(intent.getStartS(), intent.getEndS()));
         }
         needed.remove(Range.lessThan(nowS));
