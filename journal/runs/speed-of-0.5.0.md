@@ -30,3 +30,27 @@ because [the disk slows down](../decisions/rate-collapse.md) after many new bloc
   Both miss their targets, 0.6 and 1. That run agrees with three earlier ones on a quiet host: 38.0 ms (36.9 to 38.5), 9.9 cores (9.3 to 10.3) and 23,700/s (20,700 to 23,900).
 - 33,750/s missed a p99 of 250 ms in every run, without steal time. The disk and the collector were not sampled, so the cause in these runs is not identified.
 - Not measured: the highest rate at which `bd11557f` meets that p99, its kickoff on a busy host, and whether both commits choose the same routes. The script does not audit.
+
+## Final whistle and overload
+
+On a second such machine, `bd11557f` ran `scripts/bench-whistle` and `scripts/bench-overload 2 30 all` alternately, each after a pause of 10 s. There was no refusal, error or election.
+There was no time for a third run of the overload. The columns are in the order of the runs.
+
+| | Whistle | Overload | Whistle | Overload | Whistle |
+| --- | --- | --- | --- | --- | --- |
+| Steal time, cores | 0.73 | 0.69 | 0.36 | 0.34 | 0.06 |
+| Capacity, calls/s | | 5,908 | | 7,975 | |
+| Offered, calls/s | 6,000 | 11,816 | 6,000 | 15,950 | 6,000 |
+| Goodput, calls/s | 4,959 | 4,821 (81%) | 5,931 | 4,020 (50%) | 5,928 |
+| Cores | 21.6 | 19.7 | 23.5 | 18.9 | 23.8 |
+| Setups: p50; p99, ms | 553; 17,039 | 13,828; 61,080 | 119; 241 | 38,273; 101,712 | 110; 245 |
+| Revisions: p50; p99, ms | 872; 17,302 | 16,515; 61,604 | 217; 387 | 40,894; 107,479 | 201; 397 |
+| Releases of feeds: p50; p99, ms | 602; 9,241 | 1,876; 46,662 | 201; 348 | 2,064; 68,682 | 188; 358 |
+| Second customer: p50; p99, ms | | 465; 1,319 | | 549; 1,475 | |
+| Retries after HTTP 202; 429; 503 | 1,481; 9,772; 0 | 29,513; 605,869; 238 | 0; 0; 0 | 66,902; 1,716,069; 215 | 0; 0; 0 |
+| Audit | Clean | Clean | Clean | Stopped by our timeout of 220 s for the run | Clean |
+
+- **The whistle's setups missed 150 ms in every run,** and its releases met 500 ms in two of three. Single runs of earlier builds, on another machine, had 104 and 134 ms for setups.
+  We did not determine whether the machine or a later change explains the difference. The run that collapsed was the machine's first, and had the most steal time.
+- **The goodput met 80% in one of two runs.** The script's estimate of the capacity differed by 35% between them, and sets both the offered rate and the divisor. The goodput in calls/s also fell at the higher rate.
+  An earlier build had 76% of 6,030/s in one run.
