@@ -85,6 +85,8 @@ With sharing, all of `acceptance` and `chaos` passed beside the other work, and 
 The replay gives 19.6 to 20 minutes for the whole run if a scenario on JVMs takes 8 s more than on the image, and 22.2 to 23.1 with the scenarios' durations on the busy machine. Both miss the aim.
 It has fixed estimates for the background jobs. Four other orders of the queue gained 2% at most. The processor time is now about 29,000 s, which is 15 minutes.
 
+The replay was too cautious. On the otherwise idle machine, a whole run of `1db9c6ee` passed in **16.0 minutes**, and `scripts/test-quick` took 79 s from a fresh clone.
+
 ## The README's commands
 
 From a fresh clone on 2 cores, which other work also used, `./bwbroker demo` passed in 189 s with its build. `scripts/test-quick` then passed in 497 s with 953 CPU-seconds, before the following change.
