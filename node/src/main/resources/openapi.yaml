@@ -1668,6 +1668,14 @@ components:
         b: {type: string}
         owner: {type: string}
         one_way: {type: boolean}
+        delay_us: {$ref: "#/components/schemas/LinkDelay"}
+        risk_groups: {$ref: "#/components/schemas/RiskGroups"}
+    LinkDelay: {type: integer, format: int64, minimum: 0, maximum: 60000000, description: "The link's one-way delay in microseconds."}
+    RiskGroups:
+      type: array
+      maxItems: 32
+      items: {type: string}
+      description: "Names of what the link shares with other links, such as a cable. They are compared across carriers."
     DirectorySite:
       type: object
       additionalProperties: true
@@ -2100,6 +2108,8 @@ components:
         a: {type: string}
         b: {type: string}
         one_way: {type: boolean}
+        delay_us: {$ref: "#/components/schemas/LinkDelay"}
+        risk_groups: {$ref: "#/components/schemas/RiskGroups"}
         capacity_mbps: {type: integer, format: int64}
     MaintenanceRequest:
       type: object
@@ -2242,6 +2252,8 @@ components:
         a: {type: string}
         b: {type: string}
         one_way: {type: boolean}
+        delay_us: {$ref: "#/components/schemas/LinkDelay"}
+        risk_groups: {$ref: "#/components/schemas/RiskGroups"}
     AddressRequest:
       type: object
       additionalProperties: false

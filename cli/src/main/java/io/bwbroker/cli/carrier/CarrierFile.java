@@ -48,7 +48,7 @@ record CarrierFile(Federation federation, List<Member> members) {
                         parseList(
                                 root,
                                 "links",
-                                List.of("id", "a", "b", "capacity_mbps", "one_way"),
+                                List.of("id", "a", "b", "capacity_mbps", "one_way", "delay_us", "risk_groups"),
                                 entry -> parseLink(entry, FederationParser.registerId(entry, linkEntries), domainId)),
                         parseList(
                                 root,
@@ -106,9 +106,7 @@ record CarrierFile(Federation federation, List<Member> members) {
         if (a.equals(owner) == b.equals(owner)) {
             throw entry.createError("exactly one of a and b must be this domain, " + owner);
         }
-        boolean oneWay = entry.getField("one_way").isPresent()
-                && entry.getField("one_way").getBoolean();
-        return new Federation.Link(id, a, b, owner, FederationParser.parseCapacity(entry), oneWay);
+        return FederationParser.createLink(entry, id, a, b, owner);
     }
 
     private static <T> List<T> parseList(

@@ -10,6 +10,8 @@ public final class Limits {
     public static final long MAX_PRICE_MICROS = 100_000_000_000_000_000L;
     public static final int MAX_PATH_DOMAINS = 64;
     public static final int MAX_GROUP_SIZE = 256;
+    public static final long MAX_LINK_DELAY_US = 60_000_000;
+    public static final int MAX_RISK_GROUPS = 32;
 
     /** The most events in one answer. */
     public static final int MAX_EVENT_COUNT = 1000;

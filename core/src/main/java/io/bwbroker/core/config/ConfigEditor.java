@@ -11,6 +11,7 @@ import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.Link;
 import io.bwbroker.proto.LinkCapacity;
+import io.bwbroker.proto.LinkUpdate;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.NodeAddress;
 import io.bwbroker.proto.Outage;
@@ -91,6 +92,7 @@ public final class ConfigEditor {
                     own.addLinks(addition.getLink());
                 }
             }
+            case UPDATE_LINK -> updateLink(result, own, change.getUpdateLink());
             case ADD_SITE -> {
                 if (addCapacity(
                         result,
@@ -157,6 +159,7 @@ public final class ConfigEditor {
 
     static boolean editsOwnDescriptor(ConfigChange change) {
         return change.hasAddLink()
+                || change.hasUpdateLink()
                 || change.hasAddSite()
                 || change.hasRemoveLink()
                 || change.hasRemoveSite()
@@ -180,6 +183,24 @@ public final class ConfigEditor {
         checkAbsent("link or site", config.getCapacitiesList(), LinkCapacity::getId, capacity.getId());
         config.addCapacities(capacity);
         return true;
+    }
+
+    private static void updateLink(DomainConfig.Builder config, DomainDescriptor.Builder own, LinkUpdate update) {
+        Link.Builder link =
+                own.getLinksBuilder(getIndex("inter-domain link", own.getLinksList(), Link::getId, update.getId()));
+        if (update.hasDelayUs()) {
+            link.setDelayUs(update.getDelayUs());
+        } else if (update.getClearsDelay()) {
+            link.clearDelayUs();
+        }
+        if (update.hasRiskGroups()) {
+            link.clearRiskGroups().addAllRiskGroups(update.getRiskGroups().getNamesList());
+        }
+        if (update.hasCapacityMbps()) {
+            config.getCapacitiesBuilder(
+                            getIndex("link", config.getCapacitiesList(), LinkCapacity::getId, update.getId()))
+                    .setCapacityMbps(update.getCapacityMbps());
+        }
     }
 
     /** An outage of the link stays until the origins know of its withdrawal. */

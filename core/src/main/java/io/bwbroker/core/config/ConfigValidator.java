@@ -17,6 +17,7 @@ import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.Link;
 import io.bwbroker.proto.LinkCapacity;
+import io.bwbroker.proto.LinkUpdate;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.NodeAddress;
 import io.bwbroker.proto.Pricing;
@@ -91,6 +92,12 @@ public final class ConfigValidator {
                 checkCapacity(change.getAddLink().getCapacityMbps());
                 checkLinkIdsUnused(
                         domainId, Set.of(change.getAddLink().getLink().getId()), config.getDirectory());
+            }
+            case UPDATE_LINK -> {
+                LinkUpdate update = change.getUpdateLink();
+                validateDelayAndRiskGroups(
+                        update.getDelayUs(), update.getRiskGroups().getNamesList());
+                checkCapacity(update.getCapacityMbps());
             }
             case ADD_SITE -> {
                 checkName("sites", change.getAddSite().getId());
@@ -184,6 +191,17 @@ public final class ConfigValidator {
         if (link.getA().equals(owner) == link.getB().equals(owner)) {
             throw new InvalidInputException(
                     "links", "exactly one end of " + link.getId() + " must be its owner " + owner);
+        }
+        validateDelayAndRiskGroups(link.getDelayUs(), link.getRiskGroupsList());
+    }
+
+    public static void validateDelayAndRiskGroups(long delayUs, List<String> riskGroups) {
+        checkRange("delay_us", delayUs, 0, Limits.MAX_LINK_DELAY_US);
+        checkRange("number of risk_groups", riskGroups.size(), 0, Limits.MAX_RISK_GROUPS);
+        Set<String> names = new HashSet<>();
+        for (String name : riskGroups) {
+            checkName("risk_groups", name);
+            checkUnique("risk_groups", name, names);
         }
     }
 

@@ -85,6 +85,9 @@ public final class CallGuard {
             checkImport(change.getPutDescriptor());
         }
         boolean mayContradictRecord = switch (change.getChangeCase()) {
+            case UPDATE_LINK ->
+                change.getUpdateLink().hasCapacityMbps()
+                        && mayLackLoad(change.getUpdateLink().getId());
             case REMOVE_LINK -> mayLackLoad(change.getRemoveLink());
             case REMOVE_SITE -> mayLackLoad(change.getRemoveSite());
             case REMOVE_DESCRIPTOR ->

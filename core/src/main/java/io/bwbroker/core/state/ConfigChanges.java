@@ -12,6 +12,7 @@ import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.FormerNeighbour;
+import io.bwbroker.proto.LinkUpdate;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.Outage;
@@ -48,6 +49,12 @@ public record ConfigChanges(DomainState state, LeaderLog log, ClockGuard clockGu
             case SET_CAPACITY ->
                 checkLoad(
                         change.getSetCapacity().getId(), change.getSetCapacity().getCapacityMbps(), 0, Long.MAX_VALUE);
+            case UPDATE_LINK -> {
+                LinkUpdate update = change.getUpdateLink();
+                if (update.hasCapacityMbps()) {
+                    checkLoad(update.getId(), update.getCapacityMbps(), 0, Long.MAX_VALUE);
+                }
+            }
             case PUT_MAINTENANCE_WINDOW ->
                 checkLoad(window.getLink(), window.getCapacityMbps(), window.getStartS(), window.getEndS());
             case REMOVE_LINK -> checkUnused(change.getRemoveLink());

@@ -58,7 +58,7 @@ class ConfirmedLoadTest {
 
     @Test
     void comparesLoadOnAnUnknownParallelLinkWithTheWholeBorder() throws InterruptedException {
-        federation = new FakeFederation(new Directory.Link("bc2", "c", "b", "b", false));
+        federation = new FakeFederation(new Directory.Link("bc2", "c", "b", "b", false, null, List.of()));
         federation.transit.links.add(new LinkLoad("bc2", MBPS, 0, 0));
         confirmReservations("first", "second", "lost-1");
         loseReservation("lost-1", federation.origin, federation.transit);

@@ -31,8 +31,8 @@ final class FakeFederation {
     /** The link bc has capacity for two reservations at a time. */
     FakeFederation(Directory.Link... extraLinks) {
         List<Directory.Link> links = new ArrayList<>(List.of(extraLinks));
-        links.add(new Directory.Link("ab", "a", "b", "b", false));
-        links.add(new Directory.Link("bc", "b", "c", "b", false));
+        links.add(new Directory.Link("ab", "a", "b", "b", false, null, List.of()));
+        links.add(new Directory.Link("bc", "b", "c", "b", false, null, List.of()));
         Directory directory = new Directory(
                 "USD",
                 List.of(),

@@ -35,6 +35,10 @@ public final class ConfigDocuments {
                 json.writeStringField("b", link.getB());
                 json.writeStringField("owner", domain.getId());
                 json.writeBooleanField("one_way", link.getOneWay());
+                if (link.hasDelayUs()) {
+                    json.writeNumberField("delay_us", link.getDelayUs());
+                }
+                Json.writeStrings(json, "risk_groups", link.getRiskGroupsList());
                 json.writeEndObject();
             }
         }

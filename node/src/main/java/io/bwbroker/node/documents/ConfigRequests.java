@@ -24,13 +24,21 @@ public final class ConfigRequests {
     }
 
     public static AddLink parseLink(String id, byte[] bytes) {
-        JsonReader body = JsonReader.parseBody(bytes, List.of("a", "b", "one_way", "capacity_mbps"));
+        JsonReader body =
+                JsonReader.parseBody(bytes, List.of("a", "b", "one_way", "capacity_mbps", "delay_us", "risk_groups"));
+        Link.Builder link = Link.newBuilder()
+                .setId(id)
+                .setA(body.getField("a").getString())
+                .setB(body.getField("b").getString())
+                .setOneWay(body.getField("one_way").getBooleanOrFalse());
+        if (body.getField("delay_us").isPresent()) {
+            link.setDelayUs(body.getField("delay_us").getLong());
+        }
+        if (body.getField("risk_groups").isPresent()) {
+            link.addAllRiskGroups(body.getField("risk_groups").getStrings());
+        }
         return AddLink.newBuilder()
-                .setLink(Link.newBuilder()
-                        .setId(id)
-                        .setA(body.getField("a").getString())
-                        .setB(body.getField("b").getString())
-                        .setOneWay(body.getField("one_way").getBooleanOrFalse()))
+                .setLink(link)
                 .setCapacityMbps(body.getField("capacity_mbps").getLong())
                 .build();
     }

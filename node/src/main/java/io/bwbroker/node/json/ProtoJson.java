@@ -29,6 +29,9 @@ public final class ProtoJson {
             "bwbroker.Rate.micros_per_gbps_hour",
             "bwbroker.RefundTier.refund_percent");
 
+    /** An earlier release rejects a descriptor that has one of these, even an empty one. */
+    private static final Set<String> OMITTED_IF_EMPTY = Set.of("bwbroker.Link.risk_groups");
+
     private ProtoJson() {}
 
     /**
@@ -122,7 +125,9 @@ public final class ProtoJson {
     private static void writeMessage(JsonGenerator generator, Message message) throws IOException {
         generator.writeStartObject();
         for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
-            if (!field.hasPresence() || message.hasField(field)) {
+            if (field.hasPresence()
+                    ? message.hasField(field)
+                    : !OMITTED_IF_EMPTY.contains(field.getFullName()) || message.getRepeatedFieldCount(field) > 0) {
                 generator.writeFieldName(field.getName());
                 writeValue(generator, message.getField(field));
             }

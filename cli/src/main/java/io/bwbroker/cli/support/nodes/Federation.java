@@ -2,6 +2,7 @@ package io.bwbroker.cli.support.nodes;
 
 import io.bwbroker.proto.Terms;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The content of a topology file: every domain of a simulated federation, with its private terms and capacities. */
 public record Federation(
@@ -11,7 +12,24 @@ public record Federation(
 
     public record Domain(String id, int nodeCount, Terms terms) {}
 
-    public record Link(String id, String a, String b, String owner, long capacityMbps, boolean oneWay) {}
+    public record Link(
+            String id,
+            String a,
+            String b,
+            String owner,
+            long capacityMbps,
+            boolean oneWay,
+            @Nullable Long delayUs,
+            List<String> riskGroups) {
+        /** Creates a link without a delay or a risk group. */
+        public Link(String id, String a, String b, String owner, long capacityMbps, boolean oneWay) {
+            this(id, a, b, owner, capacityMbps, oneWay, null, List.of());
+        }
+
+        public Link withDelayAndRiskGroups(@Nullable Long newDelayUs, List<String> newRiskGroups) {
+            return new Link(id, a, b, owner, capacityMbps, oneWay, newDelayUs, newRiskGroups);
+        }
+    }
 
     public record Site(String id, String domain, long capacityMbps) {}
 

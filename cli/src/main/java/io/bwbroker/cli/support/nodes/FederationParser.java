@@ -113,7 +113,8 @@ public final class FederationParser {
     }
 
     private Federation.Link parseLink(JsonReader entry) {
-        entry.rejectUnknownFields(List.of("id", "a", "b", "owner", "capacity_mbps", "one_way"));
+        entry.rejectUnknownFields(
+                List.of("id", "a", "b", "owner", "capacity_mbps", "one_way", "delay_us", "risk_groups"));
         String id = registerId(entry, linkEntries);
         String a = parseDomainReference(entry.getField("a"));
         String b = parseDomainReference(entry.getField("b"));
@@ -125,9 +126,22 @@ public final class FederationParser {
             throw entry.getField("owner")
                     .createError("must be an end of the link, " + a + " or " + b + ", but is " + owner);
         }
-        boolean oneWay = entry.getField("one_way").isPresent()
-                && entry.getField("one_way").getBoolean();
-        return new Federation.Link(id, a, b, owner, parseCapacity(entry), oneWay);
+        return createLink(entry, id, a, b, owner);
+    }
+
+    /** Reads the fields of a link other than its ID, its ends and its owner. */
+    public static Federation.Link createLink(JsonReader entry, String id, String a, String b, String owner) {
+        JsonReader delay = entry.getField("delay_us");
+        JsonReader groups = entry.getField("risk_groups");
+        Long delayUs = delay.isPresent() ? delay.getLong() : null;
+        List<String> riskGroups = groups.isPresent() ? groups.getStrings() : List.of();
+        try {
+            ConfigValidator.validateDelayAndRiskGroups(delayUs == null ? 0 : delayUs, riskGroups);
+        } catch (InvalidInputException failure) {
+            throw entry.createError(String.valueOf(failure.getMessage()));
+        }
+        boolean oneWay = entry.getField("one_way").getBooleanOrFalse();
+        return new Federation.Link(id, a, b, owner, parseCapacity(entry), oneWay, delayUs, riskGroups);
     }
 
     private Federation.Site parseSite(JsonReader entry) {

@@ -38,15 +38,21 @@ public final class TopologyFile {
                     .setAll(terms);
         }
         ArrayNode links = root.putArray("links");
-        federation
-                .links()
-                .forEach(link -> links.addObject()
-                        .put("id", link.id())
-                        .put("a", link.a())
-                        .put("b", link.b())
-                        .put("owner", link.owner())
-                        .put("capacity_mbps", link.capacityMbps())
-                        .put("one_way", link.oneWay()));
+        for (Federation.Link link : federation.links()) {
+            ObjectNode entry = links.addObject()
+                    .put("id", link.id())
+                    .put("a", link.a())
+                    .put("b", link.b())
+                    .put("owner", link.owner())
+                    .put("capacity_mbps", link.capacityMbps())
+                    .put("one_way", link.oneWay());
+            if (link.delayUs() != null) {
+                entry.put("delay_us", link.delayUs());
+            }
+            if (!link.riskGroups().isEmpty()) {
+                link.riskGroups().forEach(entry.putArray("risk_groups")::add);
+            }
+        }
         ArrayNode sites = root.putArray("sites");
         federation
                 .sites()

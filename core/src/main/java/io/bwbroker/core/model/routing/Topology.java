@@ -8,8 +8,10 @@ import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.Link;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ public final class Topology {
     private final Map<String, Integer> domainIndexes = new HashMap<>();
     private final Map<String, OwnedLink> links = new HashMap<>();
     private final Map<String, List<String>> ownedLinkIds = new HashMap<>();
+    private final Map<String, List<String>> linkIdsByRiskGroup = new HashMap<>();
     private final Map<String, String> siteDomains = new HashMap<>();
     private final List<List<Arc>> outgoingArcs = new ArrayList<>();
     private final List<List<Arc>> incomingArcs = new ArrayList<>();
@@ -46,6 +49,11 @@ public final class Topology {
                     ownedLinkIds
                             .computeIfAbsent(domain.getId(), _ -> new ArrayList<>())
                             .add(link.getId());
+                    for (String group : link.getRiskGroupsList()) {
+                        linkIdsByRiskGroup
+                                .computeIfAbsent(group, _ -> new ArrayList<>())
+                                .add(link.getId());
+                    }
                     addArc(new Arc(link.getId(), a, b));
                     if (!link.getOneWay()) {
                         addArc(new Arc(link.getId(), b, a));
@@ -73,6 +81,34 @@ public final class Topology {
     public @Nullable String findLinkOwner(String linkId) {
         OwnedLink owned = links.get(linkId);
         return owned == null ? null : owned.owner;
+    }
+
+    /** Returns the sum of the links' delays. It is empty if one of them has no delay, or is unknown. */
+    public OptionalLong findDelayUs(List<String> linkIds) {
+        long delayUs = 0;
+        for (String linkId : linkIds) {
+            OwnedLink owned = links.get(linkId);
+            if (owned == null || !owned.link.hasDelayUs()) {
+                return OptionalLong.empty();
+            }
+            delayUs += owned.link.getDelayUs();
+        }
+        return OptionalLong.of(delayUs);
+    }
+
+    /** An unknown link has none. */
+    public List<String> listRiskGroups(String linkId) {
+        OwnedLink owned = links.get(linkId);
+        return owned == null ? List.of() : owned.link.getRiskGroupsList();
+    }
+
+    /** Returns {@code linkIds}, and the links of all domains that share a risk group with one of them. */
+    public Set<String> listLinksSharingRisk(List<String> linkIds) {
+        Set<String> result = new HashSet<>(linkIds);
+        for (String linkId : linkIds) {
+            listRiskGroups(linkId).forEach(group -> result.addAll(linkIdsByRiskGroup.getOrDefault(group, List.of())));
+        }
+        return result;
     }
 
     /** Returns the IDs of the inter-domain links that {@code domainId} owns. */
@@ -128,7 +164,7 @@ public final class Topology {
 
     /** Returns what a route that is diverse from the path {@code linkIds} must avoid, also if some of those links no longer exist. */
     public Exclusions createExclusions(String origin, List<String> linkIds) {
-        Exclusions exclusions = Exclusions.NONE.withLinks(linkIds);
+        Exclusions exclusions = Exclusions.NONE.withLinks(listLinksSharingRisk(linkIds));
         for (String linkId : linkIds.subList(0, Math.max(0, linkIds.size() - 1))) {
             OwnedLink owned = links.get(linkId);
             for (String domainId : owned == null ? List.<String>of() : List.of(owned.link.getA(), owned.link.getB())) {
