@@ -63,7 +63,8 @@ public final class ClusterCommand {
 
         @Override
         public Integer call() throws IOException {
-            Placement placement = new Placement(options.getBasePort(), hosts, ClusterOptions.parsePins(pins), dataRoot);
+            Placement placement = new Placement(
+                    options.getBasePort(), hosts, ClusterOptions.parsePins(pins), dataRoot, options.getDelays());
             createCluster(directory, options.loadFederation(), placement);
             return 0;
         }
@@ -133,7 +134,7 @@ public final class ClusterCommand {
                         + " holds no cluster; --host needs a copy of a directory from `cluster init --hosts`");
             }
             Federation federation = options.loadFederation();
-            Placement placement = Placement.createLocal(options.getBasePort());
+            Placement placement = Placement.createLocal(options.getBasePort()).withDelays(options.getDelays());
             if (!skipsMemoryCheck) {
                 MachineResources.checkMemory(federation.getNodeCount(), 0);
             }

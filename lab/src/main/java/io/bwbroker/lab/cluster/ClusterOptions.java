@@ -3,10 +3,13 @@ package io.bwbroker.lab.cluster;
 import com.google.common.base.Splitter;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.nodes.ClusterDirectory;
+import io.bwbroker.cli.support.nodes.EmulatedDelays;
 import io.bwbroker.cli.support.nodes.Federation;
 import io.bwbroker.cli.support.nodes.Placement;
 import io.bwbroker.cli.support.nodes.TopologyFile;
 import io.bwbroker.lab.topology.Preset;
+import io.bwbroker.node.config.NodeConfig.Member;
+import io.bwbroker.node.config.NodeConfigFile;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -30,6 +33,16 @@ final class ClusterOptions {
             paramLabel = "N",
             description = "The first port; each node takes two (default: " + Placement.DEFAULT_BASE_PORT + ").")
     private @Nullable Integer basePort;
+
+    @Option(
+            names = "--node-delay-us",
+            paramLabel = "N",
+            description = "Emulates data centres: the one-way delay between nodes with different numbers (default: 0).")
+    private @Nullable Long nodeDelayUs;
+
+    EmulatedDelays getDelays() {
+        return new EmulatedDelays(nodeDelayUs == null ? 0 : nodeDelayUs);
+    }
 
     Federation loadFederation() {
         if (topologyFile != null && preset != null) {
@@ -58,6 +71,22 @@ final class ClusterOptions {
             throw new CommandException(directory.path() + " holds a cluster with --base-port " + existingBasePort
                     + ", not " + basePort + "; omit the option to start it, or choose another --dir");
         }
+        if (nodeDelayUs != null && !hasSameDelays(directory)) {
+            throw new CommandException(directory.path()
+                    + " holds a cluster with other delays; omit their options to start it, or choose another --dir");
+        }
+    }
+
+    private boolean hasSameDelays(ClusterDirectory directory) {
+        Federation federation = TopologyFile.read(directory.getTopologyFile());
+        Map<String, List<Member>> membersByDomain = Placement.createLocal(1).assignAddresses(federation);
+        return membersByDomain.keySet().stream()
+                .allMatch(domainId ->
+                        getDelays().computeNodeDelays(federation, membersByDomain, domainId).entrySet().stream()
+                                .allMatch(node -> NodeConfigFile.read(
+                                                directory.getDomain(domainId).getConfigFile(node.getKey()))
+                                        .emulatedDelaysUs()
+                                        .equals(node.getValue())));
     }
 
     /** Parses values of the form {@code DOMAIN,DOMAIN=HOST,HOST}. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.bwbroker.cli.support.ClusterManifest;
 import io.bwbroker.cli.support.nodes.ClusterDirectory;
 import io.bwbroker.cli.support.nodes.ClusterInitializer;
+import io.bwbroker.cli.support.nodes.EmulatedDelays;
 import io.bwbroker.cli.support.nodes.Federation;
 import io.bwbroker.cli.support.nodes.Installation;
 import io.bwbroker.cli.support.nodes.Placement;
@@ -68,6 +69,22 @@ class ClusterInitializerTest {
                     .isEqualTo("rw-------");
         }
         assertThat(TopologyFile.read(directory.resolve("topology.json"))).isEqualTo(SMALL);
+    }
+
+    @Test
+    void delaysOnlyNodesWithDifferentNumbers() throws IOException {
+        ClusterDirectory cluster = new ClusterDirectory(directory);
+        Federation.Link link = SMALL.links().getFirst();
+        Placement placement = Placement.createLocal(10_000).withDelays(new EmulatedDelays(10_000));
+
+        new ClusterInitializer(cluster, SMALL, placement).initializeCluster(INSTALLATION);
+
+        assertThat(NodeConfigFile.read(cluster.getDomain(link.a()).getConfigFile(link.a() + "-n1"))
+                        .emulatedDelaysUs())
+                .containsEntry(link.a() + "/" + link.a() + "-n2", 10_000L)
+                .containsEntry(link.b() + "/" + link.b() + "-n3", 10_000L)
+                .doesNotContainKey(link.b() + "/" + link.b() + "-n1");
+        assertThatThrownBy(() -> new EmulatedDelays(-1)).hasMessageContaining("--node-delay-us must be from 0 to");
     }
 
     @Test

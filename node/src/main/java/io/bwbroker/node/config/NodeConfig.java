@@ -3,6 +3,7 @@ package io.bwbroker.node.config;
 import com.google.errorprone.annotations.Immutable;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param dataDir holds the replicated state and nothing else
  * @param caFile the PEM certificates of the domain's own CA
  * @param bootstrapFile the domain's first {@code DomainConfig} as JSON, which the first leader writes to the log
+ * @param emulatedDelaysUs how long the node holds back each frame from the peer {@code DOMAIN/NODE}, in a simulated federation
  */
 @Immutable
 public record NodeConfig(
@@ -26,8 +28,10 @@ public record NodeConfig(
         Path caFile,
         Path certificateFile,
         Path keyFile,
-        Path bootstrapFile) {
+        Path bootstrapFile,
+        @SuppressWarnings("Immutable") Map<String, Long> emulatedDelaysUs) {
     public static final int FORMAT_VERSION = 1;
+    public static final long MAX_EMULATED_DELAY_US = 1_000_000;
 
     @Immutable
     public record Member(String id, String host, int apiPort, int peerPort) {
@@ -38,6 +42,34 @@ public record NodeConfig(
 
     public NodeConfig {
         members = List.copyOf(members);
+        emulatedDelaysUs = Map.copyOf(emulatedDelaysUs);
+    }
+
+    public NodeConfig(
+            int formatVersion,
+            String domain,
+            String node,
+            List<Member> members,
+            @Nullable String bindHost,
+            Path dataDir,
+            Path pidFile,
+            Path caFile,
+            Path certificateFile,
+            Path keyFile,
+            Path bootstrapFile) {
+        this(
+                formatVersion,
+                domain,
+                node,
+                members,
+                bindHost,
+                dataDir,
+                pidFile,
+                caFile,
+                certificateFile,
+                keyFile,
+                bootstrapFile,
+                Map.of());
     }
 
     public int getLocalIndex() {

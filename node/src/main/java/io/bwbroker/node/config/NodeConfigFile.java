@@ -11,16 +11,20 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /** Reads and writes {@link NodeConfig} as JSON. */
 public final class NodeConfigFile {
     private static final int MAX_MEMBER_COUNT = 7;
     private static final Pattern ID_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]{0,127}");
+    private static final Pattern PEER_PATTERN = Pattern.compile(ID_PATTERN + "/" + ID_PATTERN);
     private static final Pattern HOST_PATTERN = Pattern.compile("[A-Za-z0-9.:_-]{1,253}");
     private static final List<String> MEMBER_FIELDS = List.of("id", "host", "api_port", "peer_port");
     private static final List<String> FIELDS = List.of(
@@ -34,7 +38,8 @@ public final class NodeConfigFile {
             "ca_file",
             "certificate_file",
             "key_file",
-            "bootstrap_file");
+            "bootstrap_file",
+            "emulated_delays_us");
 
     private NodeConfigFile() {}
 
@@ -75,7 +80,8 @@ public final class NodeConfigFile {
                 readPath(root.getField("ca_file"), directory),
                 readPath(root.getField("certificate_file"), directory),
                 readPath(root.getField("key_file"), directory),
-                readPath(root.getField("bootstrap_file"), directory));
+                readPath(root.getField("bootstrap_file"), directory),
+                readDelays(root.getField("emulated_delays_us")));
         if (config.getLocalIndex() < 0) {
             throw root.getField("node").createError("must be the id of a member, but is " + config.node());
         }
@@ -104,6 +110,17 @@ public final class NodeConfigFile {
                     readPort(element.getField("peer_port"), host, addresses)));
         }
         return List.copyOf(members);
+    }
+
+    private static Map<String, Long> readDelays(JsonReader object) {
+        Map<String, Long> delaysUs = new HashMap<>();
+        for (String peer : object.isPresent() ? object.getFieldNames() : Set.<String>of()) {
+            if (!PEER_PATTERN.matcher(peer).matches()) {
+                throw object.getField(peer).createError("must have a name of the form DOMAIN/NODE");
+            }
+            delaysUs.put(peer, object.getField(peer).getLong(0, NodeConfig.MAX_EMULATED_DELAY_US));
+        }
+        return delaysUs;
     }
 
     private static int readPort(JsonReader field, String host, Set<String> usedAddresses) {
@@ -163,6 +180,13 @@ public final class NodeConfigFile {
         generator.writeStringField("certificate_file", config.certificateFile().toString());
         generator.writeStringField("key_file", config.keyFile().toString());
         generator.writeStringField("bootstrap_file", config.bootstrapFile().toString());
+        if (!config.emulatedDelaysUs().isEmpty()) {
+            generator.writeObjectFieldStart("emulated_delays_us");
+            for (Map.Entry<String, Long> delay : new TreeMap<>(config.emulatedDelaysUs()).entrySet()) {
+                generator.writeNumberField(delay.getKey(), delay.getValue());
+            }
+            generator.writeEndObject();
+        }
         generator.writeEndObject();
     }
 }

@@ -140,7 +140,7 @@ public final class Transports {
     }
 
     /** Returns {@link SendCounters#UNKNOWN} on NIO. */
-    public static SendCounters readSendCounters(Channel channel) {
+    public static SendCounters readSendCounters(Channel channel, long emulatedRoundTripMs) {
         if (!(channel instanceof EpollSocketChannel) || !channel.isOpen()) {
             return SendCounters.UNKNOWN;
         }
@@ -148,7 +148,7 @@ public final class Transports {
         return new SendCounters(
                 info.getLong(BYTES_ACKED_OFFSET),
                 TimeUnit.MICROSECONDS.toMillis(info.getLong(BUSY_TIME_OFFSET) - info.getLong(RWND_LIMITED_OFFSET)),
-                TimeUnit.MICROSECONDS.toMillis(info.getInt(MIN_RTT_OFFSET)));
+                TimeUnit.MICROSECONDS.toMillis(info.getInt(MIN_RTT_OFFSET)) + emulatedRoundTripMs);
     }
 
     /** Limits the unsent bytes in the kernel's buffer, which later writes have to wait for. It has no effect on NIO. */

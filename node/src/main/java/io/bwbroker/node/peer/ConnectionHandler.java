@@ -109,7 +109,8 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter implements Tl
                 socket,
                 Objects.requireNonNull(certificate),
                 openTimeNs,
-                peer.getLimits().maxBufferedBytes());
+                peer.getLimits().maxBufferedBytes(),
+                connector.getEmulatedDelayUs(peer.getName()));
         if (!connector.isArbiterFor(peer.getName())) {
             sendHello(connection);
         }

@@ -168,6 +168,10 @@ final class Connector {
         return endpointFinder.apply(name);
     }
 
+    long getEmulatedDelayUs(PeerName peer) {
+        return config.emulatedDelaysUs().getOrDefault(peer.toString(), 0L);
+    }
+
     boolean isArbiterFor(PeerName peer) {
         return new PeerName(config.domain(), config.node()).toString().compareTo(peer.toString()) < 0;
     }

@@ -83,12 +83,14 @@ final class GroupConnections implements GroupTransport {
 
     long getRoundTripMs(int memberIndex) {
         PeerConnection connection = findConnection(memberIndex);
-        return connection == null ? 0 : Transports.getRoundTripMs(connection.getChannel());
+        return connection == null ? 0 : connection.getRoundTripMs();
     }
 
     SendCounters readSendCounters(int memberIndex) {
         PeerConnection connection = findConnection(memberIndex);
-        return connection == null ? SendCounters.UNKNOWN : Transports.readSendCounters(connection.getChannel());
+        return connection == null
+                ? SendCounters.UNKNOWN
+                : Transports.readSendCounters(connection.getChannel(), connection.getEmulatedRoundTripMs());
     }
 
     boolean isAckOverdue(int memberIndex, long periodMs) {

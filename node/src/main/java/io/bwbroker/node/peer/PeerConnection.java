@@ -3,6 +3,7 @@ package io.bwbroker.node.peer;
 import io.bwbroker.core.model.codec.SignalCodec;
 import io.bwbroker.node.network.Channels;
 import io.bwbroker.node.network.TlsSocket;
+import io.bwbroker.node.network.Transports;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
@@ -18,16 +19,23 @@ final class PeerConnection {
     private final X509Certificate certificate;
     private final long openTimeNs;
     private final int maxBufferedBytes;
+    private final long emulatedDelayUs;
     private @Nullable SignalCodec signalCodec;
 
     /** The connection is closed when a frame is sent while more than {@code maxBufferedBytes} are unwritten. */
     PeerConnection(
-            Channel channel, TlsSocket socket, X509Certificate certificate, long openTimeNs, int maxBufferedBytes) {
+            Channel channel,
+            TlsSocket socket,
+            X509Certificate certificate,
+            long openTimeNs,
+            int maxBufferedBytes,
+            long emulatedDelayUs) {
         this.channel = channel;
         this.socket = socket;
         this.certificate = certificate;
         this.openTimeNs = openTimeNs;
         this.maxBufferedBytes = maxBufferedBytes;
+        this.emulatedDelayUs = emulatedDelayUs;
     }
 
     Channel getChannel() {
@@ -91,7 +99,21 @@ final class PeerConnection {
 
     /** Is called on the I/O thread while it decodes a frame. */
     void runOnStateThread(Runnable task) {
-        socket.runOnChannelLoop(task);
+        if (emulatedDelayUs == 0) {
+            socket.runOnChannelLoop(task);
+        } else {
+            // The loop runs scheduled tasks in the order of their deadlines, so the frames keep their order.
+            channel.eventLoop().schedule(task, emulatedDelayUs, TimeUnit.MICROSECONDS);
+        }
+    }
+
+    /** Returns the part of the round trip that TCP does not measure. */
+    long getEmulatedRoundTripMs() {
+        return TimeUnit.MICROSECONDS.toMillis(2 * emulatedDelayUs);
+    }
+
+    long getRoundTripMs() {
+        return Transports.getRoundTripMs(channel) + getEmulatedRoundTripMs();
     }
 
     private boolean closeIfAboveLimit() {

@@ -17,6 +17,7 @@ class NodeConfigFileTest {
             {"format_version": 1, "domain": "a", "node": "n2", "bind_host": "0.0.0.0",
              "members": [{"id": "n1", "host": "one.example", "api_port": 443, "peer_port": 7001},
                          {"id": "n2", "host": "two.example", "api_port": 443, "peer_port": 7002}],
+             "emulated_delays_us": {"b/n1": 150000},
              "data_dir": "/var/data", "pid_file": "pid", "ca_file": "../ca.pem",
              "certificate_file": "node.pem", "key_file": "node.key", "bootstrap_file": "domain.json"}
             """;
@@ -30,6 +31,7 @@ class NodeConfigFileTest {
         NodeConfigFile.write(directory.resolve("copy.json"), config);
 
         assertThat(config.getLocalMember()).isEqualTo(new NodeConfig.Member("n2", "two.example", 443, 7002));
+        assertThat(config.emulatedDelaysUs()).hasSize(1).containsEntry("b/n1", 150_000L);
         assertThat(config.dataDir()).isEqualTo(Path.of("/var/data"));
         assertThat(config.caFile()).isEqualTo(directory.resolveSibling("ca.pem"));
         assertThat(NodeConfigFile.read(directory.resolve("copy.json"))).isEqualTo(config);
@@ -49,6 +51,8 @@ class NodeConfigFileTest {
             7002                | 70000               | members[1].peer_port: must be from 1 to 65535
             7002                | "7002"              | members[1].peer_port: must be an integer
             7002}]              | 7002}               | document: is not valid JSON at line 4
+            150000              | -1                  | emulated_delays_us.b/n1: must be from 0 to 1000000
+            b/n1                | b                   | emulated_delays_us.b: must have a name of the form DOMAIN/NODE
             """)
     void namesFileFieldAndCause(String validText, String invalidText, String expectedMessage) throws IOException {
         Path file = Files.writeString(directory.resolve("node.json"), VALID_JSON.replace(validText, invalidText));

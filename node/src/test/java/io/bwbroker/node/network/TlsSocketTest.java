@@ -202,11 +202,11 @@ class TlsSocketTest {
     void countsAcknowledgedBytesButNotTimeOfStalledReceiver() throws IOException {
         TlsSocket socket = completeHandshake();
         if (!useEpoll) {
-            assertThat(Transports.readSendCounters(channel)).isEqualTo(SendCounters.UNKNOWN);
+            assertThat(Transports.readSendCounters(channel, 0)).isEqualTo(SendCounters.UNKNOWN);
             return;
         }
         byte[] message = createBytes(2 << 20);
-        SendCounters start = Transports.readSendCounters(channel);
+        SendCounters start = Transports.readSendCounters(channel, 0);
         long startNanos = System.nanoTime();
         runOnLoop(() -> socket.write(NO_BYTES, ByteBuffer.wrap(message)));
         Uninterruptibles.sleepUninterruptibly(500, TimeUnit.MILLISECONDS);
@@ -214,8 +214,9 @@ class TlsSocketTest {
         assertThat(client.readPlaintext(message.length)).isEqualTo(message);
         Awaitility.await()
                 .atMost(60, TimeUnit.SECONDS)
-                .until(() -> Transports.readSendCounters(channel).ackedBytes() - start.ackedBytes() >= message.length);
-        SendCounters end = Transports.readSendCounters(channel);
+                .until(() ->
+                        Transports.readSendCounters(channel, 0).ackedBytes() - start.ackedBytes() >= message.length);
+        SendCounters end = Transports.readSendCounters(channel, 0);
         long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
         assertThat(end.ackedBytes() - start.ackedBytes()).isLessThan(message.length * 101L / 100);
         assertThat(end.busyMs() - start.busyMs()).isBetween(0L, elapsedMs - 250);

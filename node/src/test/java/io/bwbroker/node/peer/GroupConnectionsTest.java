@@ -11,6 +11,7 @@ import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,36 @@ class GroupConnectionsTest extends PeerTestBase {
             assertThat(second.messages.take()).isEqualTo(ByteBuffer.wrap(content));
             assertThat(second.messages.take()).isEqualTo(ByteBuffer.allocate(3));
         }
+    }
+
+    /** If the delays of the messages added up, they would take longer than the test's timeout. */
+    @Test
+    void emulatedDelayKeepsOrderAndThroughput() throws Exception {
+        int messageCount = 2000;
+        TestPeer first = startPeer(domainA, 0, createDirectory());
+        String firstName = "a/" + first.config.node();
+        TestPeer second = startPeer(domainA.createConfig(1, Map.of(firstName, 150_000L)), createDirectory());
+        waitForMessage(first, second);
+
+        long startNs = System.nanoTime();
+        first.runOnLoop(() -> {
+            for (int index = 0; index < messageCount; index++) {
+                first.network
+                        .getGroupTransport()
+                        .send(1, ByteBuffer.allocate(99).putInt(0, index));
+            }
+        });
+
+        for (int index = 0; index < messageCount; ) {
+            ByteBuffer message = second.messages.take();
+            // The others are those of waitForMessage.
+            if (message.remaining() == 99) {
+                assertThat(message.getInt()).isEqualTo(index++);
+                assertThat(System.nanoTime() - startNs).isGreaterThanOrEqualTo(150_000_000);
+            }
+        }
+        assertThat(second.callOnLoop(() -> second.network.getNetworkProbe().getRoundTripMs(0)))
+                .isGreaterThanOrEqualTo(300);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.bwbroker.node.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.security.TestDomain;
 import io.bwbroker.proto.Directory;
 import java.io.IOException;
@@ -45,7 +46,11 @@ abstract class PeerTestBase {
     }
 
     TestPeer startPeer(TestDomain domain, int index, @Nullable Directory initialDirectory) throws IOException {
-        TestPeer peer = new TestPeer(domain.createConfig(index), initialDirectory, useIoThreads);
+        return startPeer(domain.createConfig(index), initialDirectory);
+    }
+
+    TestPeer startPeer(NodeConfig config, @Nullable Directory initialDirectory) {
+        TestPeer peer = new TestPeer(config, initialDirectory, useIoThreads);
         peers.add(peer);
         return peer;
     }

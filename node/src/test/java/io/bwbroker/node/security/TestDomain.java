@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** A domain with its own CA, whose members {@code ID-n0, ID-n1, ...} have free loopback ports. */
@@ -55,6 +56,10 @@ public record TestDomain(Path directory, String id, CertificateAuthority authori
 
     /** Writes a new key, its certificate and the CA certificate into a new directory. */
     public NodeConfig createConfig(int index) throws IOException {
+        return createConfig(index, Map.of());
+    }
+
+    public NodeConfig createConfig(int index, Map<String, Long> emulatedDelaysUs) throws IOException {
         Path nodeDirectory = Files.createTempDirectory(directory, "node");
         NodeConfig config = new NodeConfig(
                 NodeConfig.FORMAT_VERSION,
@@ -67,7 +72,8 @@ public record TestDomain(Path directory, String id, CertificateAuthority authori
                 nodeDirectory.resolve("ca.pem"),
                 nodeDirectory.resolve("node.pem"),
                 nodeDirectory.resolve("node.key"),
-                nodeDirectory.resolve("bootstrap.json"));
+                nodeDirectory.resolve("bootstrap.json"),
+                emulatedDelaysUs);
         Files.writeString(config.caFile(), authority.getCertificatePem());
         issueCertificate(index).write(config.certificateFile(), config.keyFile());
         return config;

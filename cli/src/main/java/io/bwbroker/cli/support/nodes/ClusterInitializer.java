@@ -31,17 +31,30 @@ public final class ClusterInitializer {
     private final ClusterDirectory directory;
     private final Federation federation;
     private final @Nullable Path dataRoot;
+    private final EmulatedDelays delays;
     private final boolean writesTopology;
     private final Map<String, List<Member>> membersByDomain;
     private final Path marker;
 
     public ClusterInitializer(ClusterDirectory directory, Federation federation, Placement placement) {
-        this(directory, federation, placement.assignAddresses(federation), placement.dataRoot(), true);
+        this(
+                directory,
+                federation,
+                placement.assignAddresses(federation),
+                placement.dataRoot(),
+                placement.delays(),
+                true);
     }
 
     /** For one carrier's domain. Its links name domains outside {@code federation}, so no topology file is written. */
     ClusterInitializer(ClusterDirectory directory, Federation federation, List<Member> members) {
-        this(directory, federation, Map.of(federation.domains().getFirst().id(), members), null, false);
+        this(
+                directory,
+                federation,
+                Map.of(federation.domains().getFirst().id(), members),
+                null,
+                EmulatedDelays.NONE,
+                false);
     }
 
     private ClusterInitializer(
@@ -49,11 +62,13 @@ public final class ClusterInitializer {
             Federation federation,
             Map<String, List<Member>> membersByDomain,
             @Nullable Path dataRoot,
+            EmulatedDelays delays,
             boolean writesTopology) {
         this.directory = directory;
         this.federation = federation;
         this.membersByDomain = membersByDomain;
         this.dataRoot = dataRoot;
+        this.delays = delays;
         this.writesTopology = writesTopology;
         this.marker = directory.path().resolve(".incomplete");
     }
@@ -149,6 +164,7 @@ public final class ClusterInitializer {
                 .forEach(link -> config.addCapacitiesBuilder().setId(link.id()).setCapacityMbps(link.capacityMbps()));
         sites.forEach(site -> config.addCapacitiesBuilder().setId(site.id()).setCapacityMbps(site.capacityMbps()));
 
+        writer.setEmulatedDelays(delays.computeNodeDelays(federation, membersByDomain, domain.id()));
         DomainDirectory domainDirectory = directory.getDomain(domain.id());
         try {
             writer.writeFiles(domainDirectory, config.build(), dataRoot);

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +30,16 @@ public final class DomainWriter {
     private final List<NodeConfig.Member> members;
     private final CertificateAuthority authority;
     private final List<Credential> credentials = new ArrayList<>();
+    private Map<String, Map<String, Long>> delaysByNode = Map.of();
 
     public DomainWriter(String domainId, List<NodeConfig.Member> members) {
         this.domainId = domainId;
         this.members = List.copyOf(members);
         this.authority = CertificateAuthority.create(domainId);
+    }
+
+    void setEmulatedDelays(Map<String, Map<String, Long>> delaysByNode) {
+        this.delaysByNode = delaysByNode;
     }
 
     /** Returns the public descriptor, to which the caller adds the domain's links and sites. */
@@ -113,6 +119,7 @@ public final class DomainWriter {
                 Path.of(DomainDirectory.CA_FILE_NAME),
                 Path.of("node.pem"),
                 Path.of("node.key"),
-                Path.of("bootstrap.json"));
+                Path.of("bootstrap.json"),
+                delaysByNode.getOrDefault(member.id(), Map.of()));
     }
 }

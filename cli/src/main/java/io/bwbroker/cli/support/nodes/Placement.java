@@ -22,7 +22,8 @@ public record Placement(
         int basePort,
         List<String> hosts,
         Map<String, List<String>> hostsByDomain,
-        @Nullable Path dataRoot) {
+        @Nullable Path dataRoot,
+        EmulatedDelays delays) {
     public static final int DEFAULT_BASE_PORT = 10_000;
     public static final int PORTS_PER_NODE = 2;
 
@@ -30,8 +31,17 @@ public record Placement(
     private static final int DOMAINS_PER_SUBNET = 254;
     private static final Pattern HOST_PATTERN = Pattern.compile("[A-Za-z0-9]([A-Za-z0-9.-]{0,251}[A-Za-z0-9])?");
 
+    public Placement(
+            int basePort, List<String> hosts, Map<String, List<String>> hostsByDomain, @Nullable Path dataRoot) {
+        this(basePort, hosts, hostsByDomain, dataRoot, EmulatedDelays.NONE);
+    }
+
     public static Placement createLocal(int basePort) {
         return new Placement(basePort, List.of(), Map.of(), null);
+    }
+
+    public Placement withDelays(EmulatedDelays newDelays) {
+        return new Placement(basePort, hosts, hostsByDomain, dataRoot, newDelays);
     }
 
     boolean isLocal() {
