@@ -40,8 +40,13 @@ final class ClusterOptions {
             description = "Emulates data centres: the one-way delay between nodes with different numbers (default: 0).")
     private @Nullable Long nodeDelayUs;
 
+    @Option(
+            names = "--link-delays",
+            description = "Emulates distance: delays each border by its links' least delay_us.")
+    private boolean delaysBorders;
+
     EmulatedDelays getDelays() {
-        return new EmulatedDelays(nodeDelayUs == null ? 0 : nodeDelayUs);
+        return new EmulatedDelays(nodeDelayUs == null ? 0 : nodeDelayUs, delaysBorders);
     }
 
     Federation loadFederation() {
@@ -71,7 +76,7 @@ final class ClusterOptions {
             throw new CommandException(directory.path() + " holds a cluster with --base-port " + existingBasePort
                     + ", not " + basePort + "; omit the option to start it, or choose another --dir");
         }
-        if (nodeDelayUs != null && !hasSameDelays(directory)) {
+        if ((nodeDelayUs != null || delaysBorders) && !hasSameDelays(directory)) {
             throw new CommandException(directory.path()
                     + " holds a cluster with other delays; omit their options to start it, or choose another --dir");
         }

@@ -75,7 +75,7 @@ class ClusterInitializerTest {
     void delaysOnlyNodesWithDifferentNumbers() throws IOException {
         ClusterDirectory cluster = new ClusterDirectory(directory);
         Federation.Link link = SMALL.links().getFirst();
-        Placement placement = Placement.createLocal(10_000).withDelays(new EmulatedDelays(10_000));
+        Placement placement = Placement.createLocal(10_000).withDelays(new EmulatedDelays(10_000, false));
 
         new ClusterInitializer(cluster, SMALL, placement).initializeCluster(INSTALLATION);
 
@@ -84,7 +84,33 @@ class ClusterInitializerTest {
                 .containsEntry(link.a() + "/" + link.a() + "-n2", 10_000L)
                 .containsEntry(link.b() + "/" + link.b() + "-n3", 10_000L)
                 .doesNotContainKey(link.b() + "/" + link.b() + "-n1");
-        assertThatThrownBy(() -> new EmulatedDelays(-1)).hasMessageContaining("--node-delay-us must be from 0 to");
+        assertThatThrownBy(() -> new EmulatedDelays(-1, false))
+                .hasMessageContaining("--node-delay-us must be from 0 to");
+    }
+
+    @Test
+    void borderAddsTheLeastDelayOfItsLinks() {
+        Federation.Link link = new Federation.Link("l1", "d01", "d02", "d01", 1, false);
+        Federation federation = new Federation(
+                "USD",
+                SMALL.customers(),
+                SMALL.domains(),
+                List.of(
+                        link.withDelayAndRiskGroups(90_000L, List.of()),
+                        link.withDelayAndRiskGroups(70_000L, List.of())),
+                List.of());
+        var membersByDomain = Placement.createLocal(10_000).assignAddresses(federation);
+
+        assertThat(new EmulatedDelays(5, true)
+                        .computeNodeDelays(federation, membersByDomain, "d02")
+                        .get("d02-n1"))
+                .containsEntry("d01/d01-n1", 70_000L)
+                .containsEntry("d01/d01-n2", 70_005L)
+                .containsEntry("d02/d02-n2", 5L);
+        assertThat(EmulatedDelays.NONE
+                        .computeNodeDelays(federation, membersByDomain, "d02")
+                        .get("d02-n1"))
+                .isEmpty();
     }
 
     @Test

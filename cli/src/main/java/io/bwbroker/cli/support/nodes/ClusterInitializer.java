@@ -138,13 +138,18 @@ public final class ClusterInitializer {
 
     private DomainDescriptor createDescriptor(String domainId, DomainWriter writer) {
         DomainDescriptor.Builder descriptor = writer.createDescriptor(federation.currency());
-        federation
-                .getOwnedLinks(domainId)
-                .forEach(link -> descriptor.addLinks(Link.newBuilder()
-                        .setId(link.id())
-                        .setA(link.a())
-                        .setB(link.b())
-                        .setOneWay(link.oneWay())));
+        for (Federation.Link link : federation.getOwnedLinks(domainId)) {
+            Link.Builder published = descriptor
+                    .addLinksBuilder()
+                    .setId(link.id())
+                    .setA(link.a())
+                    .setB(link.b())
+                    .setOneWay(link.oneWay())
+                    .addAllRiskGroups(link.riskGroups());
+            if (link.delayUs() != null) {
+                published.setDelayUs(link.delayUs());
+            }
+        }
         federation.getSites(domainId).forEach(site -> descriptor.addSites(site.id()));
         return descriptor.build();
     }

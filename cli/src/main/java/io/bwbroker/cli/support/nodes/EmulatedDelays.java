@@ -11,9 +11,10 @@ import java.util.Map;
  * The one-way delays between the nodes of a simulated federation. Node number N of every domain is in data centre N.
  *
  * @param dataCentreDelayUs the delay between two nodes with different numbers, within a domain and across a border
+ * @param delaysBorders whether each border adds the least {@code delay_us} of its links
  */
-public record EmulatedDelays(long dataCentreDelayUs) {
-    public static final EmulatedDelays NONE = new EmulatedDelays(0);
+public record EmulatedDelays(long dataCentreDelayUs, boolean delaysBorders) {
+    public static final EmulatedDelays NONE = new EmulatedDelays(0, false);
 
     public EmulatedDelays {
         if (dataCentreDelayUs < 0 || dataCentreDelayUs > NodeConfig.MAX_EMULATED_DELAY_US) {
@@ -28,7 +29,10 @@ public record EmulatedDelays(long dataCentreDelayUs) {
         Map<String, Long> borderDelaysUs = new HashMap<>(Map.of(domainId, 0L));
         for (Federation.Link link : federation.links()) {
             if (link.a().equals(domainId) || link.b().equals(domainId)) {
-                borderDelaysUs.merge(link.a().equals(domainId) ? link.b() : link.a(), 0L, Math::min);
+                borderDelaysUs.merge(
+                        link.a().equals(domainId) ? link.b() : link.a(),
+                        delaysBorders && link.delayUs() != null ? link.delayUs() : 0L,
+                        Math::min);
             }
         }
         Map<String, Map<String, Long>> delaysByNode = new HashMap<>();
