@@ -10,12 +10,25 @@ from scheduler import Run, Status
 ALLOWED_SKIPS = {"io.bwbroker.lab.cluster.ClusterCommandIT.tooLittleMemoryStartsNothing()"}
 SLOWEST_TEST_COUNT = 3
 LOG_TAIL_LINE_COUNT = 150
+FAILURE_LINE_COUNT = 16
 
 
 def read_junit_tests(run: Run) -> list[tuple[str, ElementTree.Element]]:
     files = run.directory.glob("reports/TEST-*.xml")
     tests = [test for file in files for test in ElementTree.parse(file).iter("testcase")]
     return [(f"{test.get('classname')}.{test.get('name')}", test) for test in tests]
+
+
+def list_failure_lines(run: Run) -> list[str]:
+    """Repeats the cause of a failure in a few lines, for a viewer that keeps only the end of the output."""
+    lines: list[str] = []
+    for name, test in read_junit_tests(run):
+        for failure in [*test.findall("failure"), *test.findall("error")]:
+            trace = [line.strip() for line in (failure.text or "").splitlines() if line.strip()]
+            message = [line for line in trace if not line.startswith("at ")]
+            lines += [name, *message[:6], *[line for line in trace if line.startswith("at io.bwbroker")][:3]]
+    lines = lines[:FAILURE_LINE_COUNT] or run.log_file.read_text(errors="replace").splitlines()[-FAILURE_LINE_COUNT:]
+    return [line[:200] for line in lines]
 
 
 class Report:
@@ -58,6 +71,8 @@ class Report:
                     print(f"    {time_s:4.0f} s  {name}")
         for run in (run for stage in stages for run in self._runs_by_stage[stage] if run.status == Status.FAILED):
             print(f"FAILED: .ci/run {run.job.name}\n    log: {run.log_file}, files: {run.directory}")
+            for line in list_failure_lines(run):
+                print(f"    {line}")
         print(f"total time: {total_s:.0f} s")
         return counts
 
