@@ -103,8 +103,8 @@ final class ApiDomainRecords implements DomainRecords, AutoCloseable {
     }
 
     @Override
-    public List<Allocation> listAllocations() {
-        return operator.listAllocations();
+    public void forEachAllocation(Consumer<Allocation> consumer) {
+        operator.forEachLine("/v1/domain/allocations", Allocation.class, consumer);
     }
 
     @Override

@@ -1,22 +1,26 @@
 package io.bwbroker.lab.audit;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Ordering;
+import com.google.common.util.concurrent.AtomicLongMap;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.Connection;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.Directory;
-import io.bwbroker.client.OperatorClient.Allocation;
 import io.bwbroker.client.OperatorClient.Hold;
 import io.bwbroker.client.OperatorClient.LedgerEntry;
-import io.bwbroker.client.Refusal;
+import io.bwbroker.client.Reservation;
+import io.bwbroker.lab.audit.Row.AllocationRow;
+import io.bwbroker.lab.audit.Row.OriginRow;
+import io.bwbroker.lab.audit.Tasks.Task;
 import io.bwbroker.lab.audit.Violation.Promise;
-import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -25,31 +29,25 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * Recomputes the five promises from the domains' public listings.
  *
  * <p>The federation has no global snapshot, so the audit reads the origins, then every domain's records, and then,
  * for records that do not match, the origins again. A record is a violation only if no progress between those two
- * reads explains it.
+ * reads explains it. The listings go to temporary files, and only what does not match stays in memory.
  */
 public final class Audit {
     private static final Duration HOLD_TIMEOUT = Duration.ofSeconds(10);
     private static final int HOLD_POLL_PERIOD_MS = 200;
 
-    /** Limits memory: a domain's evidence is kept only while that domain is checked. */
-    private static final int PARALLEL_DOMAIN_COUNT = 8;
+    /** Listings wait for their brokers, so even a small machine reads several. Each partition in progress takes memory. */
+    private static final int THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors(), 8, 16);
 
     private final Map<String, DomainRecords> domains;
     private final Map<String, String> failuresByDomain = new ConcurrentSkipListMap<>();
@@ -57,17 +55,15 @@ public final class Audit {
     private final Network network = new Network();
     private final ViolationLog violations = new ViolationLog();
     private final ConfirmedLoadCheck confirmedLoad = new ConfirmedLoadCheck();
-    private final Map<String, OriginRecord> firstRead = new ConcurrentHashMap<>();
-    private final Map<String, Queue<String>> reservationIdsByDomain = new HashMap<>();
-    private final Queue<Evidence> mismatches = new ConcurrentLinkedQueue<>();
+    private final AtomicLongMap<String> hopCountsByDomain = AtomicLongMap.create();
+    private final Map<String, Instant> readTimesByDomain = new ConcurrentHashMap<>();
     private final Queue<Violation> overdueHolds = new ConcurrentLinkedQueue<>();
-    private final Map<String, Set<String>> tokenCustomersByDomain = new ConcurrentHashMap<>();
-    private final Set<String> unlistedIds = ConcurrentHashMap.newKeySet();
-    private final Queue<Evidence> unlistedEvidence = new ConcurrentLinkedQueue<>();
+    private final Set<String> pendingIds = ConcurrentHashMap.newKeySet();
+    private final LongAdder confirmedCount = new LongAdder();
+    private final LongAdder refusedCount = new LongAdder();
+    private final LongAdder pendingCount = new LongAdder();
     private final LongAdder chargeCount = new LongAdder();
     private final LongAdder creditCount = new LongAdder();
-    private final LongAdder lostDecisionCount = new LongAdder();
-    private final LongAccumulator firstLostDecisionS = new LongAccumulator(Math::min, Long.MAX_VALUE);
 
     Audit(Map<String, ? extends DomainRecords> domains, Duration holdTimeout) {
         this.domains = new TreeMap<>(domains);
@@ -103,52 +99,51 @@ public final class Audit {
 
     AuditReport checkPromises(List<Path> historyFiles) throws InterruptedException {
         long startNanos = System.nanoTime();
-        forEachDomain(domains.keySet(), Math.max(domains.size(), 1), this::probeDomain);
+        forEachDomain(domains.keySet(), domains.size(), this::probeDomain);
         domains.keySet().removeAll(failuresByDomain.keySet());
-        domains.keySet().forEach(domain -> reservationIdsByDomain.put(domain, new ConcurrentLinkedQueue<>()));
-        forEachDomain(
-                domains.keySet(),
-                PARALLEL_DOMAIN_COUNT,
-                (_, domain) -> domain.forEachReservation(document ->
-                        firstRead.put(document.reservationId(), OriginRecord.summarizeReservation(document))));
-        forEachDomain(domains.keySet(), PARALLEL_DOMAIN_COUNT, (id, domain) -> {
-            Directory directory = domain.getDirectory();
-            network.addDomain(id, directory, ConfigHistory.readHistory(domain));
-        });
-        firstRead.forEach(this::checkOriginRecord);
+        ReservationCheck reservations = new ReservationCheck(
+                new AuditScope(domains, failuresByDomain.keySet(), network), network, violations, confirmedLoad);
         long answerCount = 0;
-        for (Path file : historyFiles) {
-            answerCount += new HistoryCheck(this::findFirstRead, violations, confirmedLoad).checkFile(file);
+        try (RowPartitions rows = new RowPartitions()) {
+            for (int index = 0; index < historyFiles.size(); index++) {
+                answerCount += HistoryCheck.copyFile(historyFiles.get(index), index, rows);
+            }
+            forEachDomain(
+                    domains.keySet(),
+                    THREAD_COUNT,
+                    (_, domain) -> domain.forEachReservation(document -> copyReservation(document, rows)));
+            forEachDomain(domains.keySet(), THREAD_COUNT, (id, domain) -> {
+                Directory directory = domain.getDirectory();
+                network.addDomain(id, directory, ConfigHistory.readHistory(domain));
+            });
+            copyListings(rows);
+            forEachPartition(index -> reservations.checkPartition(rows, index, historyFiles, readTimesByDomain));
+            recheckMismatches(reservations.listMismatches());
+            checkConfirmedLoad(rows);
         }
-        forEachDomain(domains.keySet(), PARALLEL_DOMAIN_COUNT, this::checkDomain);
-        recheckMismatches();
-        checkConfirmedLoad();
         // A domain that does not answer can rightly keep holds and requests waiting.
         if (failuresByDomain.isEmpty()) {
-            forEachDomain(domains.keySet(), Math.max(domains.size(), 1), this::checkHolds);
-            forEachDomain(domains.keySet(), Math.max(domains.size(), 1), this::checkPendingRequests);
+            forEachDomain(domains.keySet(), domains.size(), this::checkHolds);
+            forEachDomain(domains.keySet(), domains.size(), this::checkPendingRequests);
         }
-        checkUnlistedReservations();
+        long unlistedCount = checkUnlistedReservations(reservations.listUnlistedEvidence());
+        LongSummaryStatistics lostDecisionTimesS = reservations.summarizeLostDecisionTimes();
         return new AuditReport(
                 domains.size(),
-                countReservations(record -> record.outcome().confirmed()),
-                countReservations(OriginRecord::isRefused),
-                countReservations(record -> record.progress() == Progress.PENDING),
+                confirmedCount.sum(),
+                refusedCount.sum(),
+                pendingCount.sum(),
                 chargeCount.sum(),
                 creditCount.sum(),
-                lostDecisionCount.sum(),
-                firstLostDecisionS.get(),
-                unlistedIds.size(),
+                lostDecisionTimesS.getCount(),
+                lostDecisionTimesS.getMin(),
+                unlistedCount,
                 answerCount,
                 (System.nanoTime() - startNanos) / 1e9,
                 violations.getCounts(),
                 violations.listExamples(),
                 List.copyOf(overdueHolds),
                 failuresByDomain);
-    }
-
-    private long countReservations(Predicate<OriginRecord> filter) {
-        return firstRead.values().stream().filter(filter).count();
     }
 
     private void probeDomain(String id, DomainRecords domain) {
@@ -159,170 +154,60 @@ public final class Audit {
         }
     }
 
-    /** Returns whether {@code domain} does not answer, or has left both cluster.json and every directory. */
-    private boolean isOmitted(String domain) {
-        return failuresByDomain.containsKey(domain)
-                || (!domains.containsKey(domain) && !network.hasDomain(domain) && network.wasRemoved(domain));
-    }
-
-    /** Only a customer can list its reservations, so nobody can once its last token is revoked. */
-    private boolean isOfFormerCustomer(String reservationId) {
-        String originId = ReservationIds.getOrigin(reservationId);
-        String customer = ReservationIds.getCustomer(reservationId);
-        DomainRecords origin = domains.get(originId);
-        return origin != null
-                && !origin.listCustomers().contains(customer)
-                && !hasValidToken(origin, reservationId)
-                && Objects.requireNonNull(network.findHistory(originId)).mayHaveHadCustomer(customer);
-    }
-
-    /** Returns whether the customer of {@code reservationId} has, or has had, a token that cluster.json lacks. */
-    private boolean lacksToken(DomainRecords origin, String reservationId) {
-        return !origin.listCustomers().contains(ReservationIds.getCustomer(reservationId))
-                && (hasValidToken(origin, reservationId) || isOfFormerCustomer(reservationId));
-    }
-
-    private boolean hasValidToken(DomainRecords origin, String reservationId) {
-        return tokenCustomersByDomain
-                .computeIfAbsent(ReservationIds.getOrigin(reservationId), _ -> origin.listTokenCustomers())
-                .contains(ReservationIds.getCustomer(reservationId));
-    }
-
-    /** Fails for a reservation whose origin or customer the audit cannot list, since it may well exist. */
-    private OriginRecord findFirstRead(String reservationId) {
-        OriginRecord record = firstRead.get(reservationId);
-        if (record != null) {
-            return record;
-        }
-        DomainRecords origin = domains.get(ReservationIds.getOrigin(reservationId));
-        if (origin == null || lacksToken(origin, reservationId)) {
-            throw new CommandException("cannot audit reservation " + reservationId
-                    + ": cluster.json has no token for that customer at that origin");
-        }
-        return OriginRecord.UNKNOWN;
-    }
-
-    /** Checks a document against itself and the directory, and notes the domains that must have records of it. */
-    private void checkOriginRecord(String reservationId, OriginRecord record) {
-        OriginRecord.Outcome outcome = record.outcome();
-        Refusal refusal = outcome.refusal();
-        if (outcome.confirmed()) {
-            if (!network.hasValidRoute(record)
-                    || !outcome.route().decisions().stream().allMatch("admit"::equals)) {
-                violations.add(Promise.DURABILITY, reservationId, "is confirmed on an invalid " + outcome.route());
+    private void copyReservation(Reservation document, RowPartitions rows) {
+        OriginRecord record = OriginRecord.summarizeReservation(document);
+        rows.addRow(new OriginRow(document.reservationId(), record));
+        record.outcome().route().domains().forEach(hopCountsByDomain::incrementAndGet);
+        if (record.outcome().confirmed()) {
+            confirmedCount.increment();
+        } else if (record.isRefused()) {
+            refusedCount.increment();
+        } else if (record.progress() == Progress.PENDING) {
+            pendingCount.increment();
+            if (!record.writtenOff()) {
+                pendingIds.add(document.reservationId());
             }
-            BigInteger sumMicros = outcome.chargesMicros().stream()
-                    .mapToObj(BigInteger::valueOf)
-                    .reduce(BigInteger.ZERO, BigInteger::add);
-            if (!sumMicros.equals(BigInteger.valueOf(outcome.totalMicros()))) {
-                violations.add(
-                        Promise.CHARGES,
-                        reservationId,
-                        "total_micros=" + outcome.totalMicros() + " is not the sum of " + outcome.chargesMicros());
-            }
-            outcome.route().domains().forEach(domain -> expectEvidence(domain, reservationId));
-            if (!record.progress().isAtLeast(Progress.RELEASING)) {
-                confirmedLoad.addConfirmation(reservationId, outcome);
-            }
-        } else if (refusal != null && refusal.domain() != null) {
-            expectEvidence(refusal.domain(), reservationId);
         }
     }
 
-    private void expectEvidence(String domain, String reservationId) {
-        if (isOmitted(domain)) {
-            return;
+    /** The longest listings start first. */
+    private void copyListings(RowPartitions rows) throws InterruptedException {
+        List<Task> tasks = new ArrayList<>();
+        for (String id :
+                Ordering.natural().reverse().onResultOf(hopCountsByDomain::get).sortedCopy(domains.keySet())) {
+            DomainRecords domain = Objects.requireNonNull(domains.get(id));
+            ListingReader reader = new ListingReader(id, domain, rows, violations);
+            tasks.add(new Task("domain " + id, () -> checkAllocations(id, domain, rows)));
+            tasks.add(new Task("domain " + id, reader::copyDecisions));
+            tasks.add(new Task("domain " + id, () -> {
+                chargeCount.add(reader.copyCharges());
+                creditCount.add(reader.copyCredits());
+            }));
         }
-        Queue<String> reservationIds = reservationIdsByDomain.get(domain);
-        if (reservationIds == null) {
-            throw new CommandException(
-                    "cannot audit reservation " + reservationId + ": domain " + domain + " is not in cluster.json");
-        }
-        reservationIds.add(reservationId);
+        Tasks.runAll(tasks, THREAD_COUNT);
     }
 
-    private void checkDomain(String id, DomainRecords domain) {
-        Map<String, Evidence> evidence = new HashMap<>();
-        Function<String, Evidence> lookup =
-                reservationId -> evidence.computeIfAbsent(reservationId, key -> new Evidence(id, key));
-        Objects.requireNonNull(reservationIdsByDomain.get(id))
-                .forEach(reservationId -> evidence.put(reservationId, new Evidence(id, reservationId)));
-
-        List<Allocation> allocations = domain.listAllocations();
+    private void checkAllocations(String id, DomainRecords domain, RowPartitions rows) {
+        CapacityCheck capacityCheck = new CapacityCheck(domain, new ReplacedLoads(domains));
+        domain.forEachAllocation(allocation -> {
+            capacityCheck.addAllocation(allocation);
+            rows.addRow(new AllocationRow(id, allocation));
+        });
         List<Hold> holds = domain.listHolds();
         holds.stream()
                 .filter(hold -> hold.ageMs() > HOLD_TIMEOUT.toMillis())
                 .forEach(hold -> overdueHolds.add(describeHold(id, hold)));
         List<LinkCapacity> capacities = LinkCapacity.readCapacities(domain);
-        CapacityCheck.findViolations(domain, allocations, holds, capacities, new ReplacedLoads(domains))
-                .forEach(violations::add);
+        capacityCheck.findViolations(holds, capacities).forEach(violations::add);
         confirmedLoad.addCapacities(capacities);
-        allocations.forEach(
-                allocation -> lookup.apply(allocation.reservationId()).addAllocation(allocation));
-
-        SequenceCheck decisions = new SequenceCheck(Promise.DURABILITY, id, "decision");
-        domain.forEachDecision(decision -> {
-            decisions.checkNext(decision.seq());
-            // A decision without other records is normal: the origin can abort an attempt, or lose it in a failover.
-            Evidence subject = evidence.get(decision.reservationId());
-            if (subject != null) {
-                if (subject.admittedAt == null
-                        && decision.decision().equals("admit")
-                        && !"probe".equals(decision.reason())) {
-                    subject.admittedAt = decision.time();
-                }
-                subject.refused |= decision.decision().equals("refuse");
-            }
-        });
-        SequenceCheck charges = new SequenceCheck(Promise.CHARGES, id, "charge");
-        domain.forEachCharge(charge -> {
-            charges.checkNext(charge.seq());
-            chargeCount.increment();
-            lookup.apply(charge.reservationId()).addCharge(charge);
-        });
-        SequenceCheck credits = new SequenceCheck(Promise.CHARGES, id, "credit");
-        domain.forEachCredit(credit -> {
-            credits.checkNext(credit.seq());
-            creditCount.increment();
-            lookup.apply(credit.reservationId()).addCredit(credit);
-        });
-        SequenceCheck adjustments = new SequenceCheck(Promise.CHARGES, id, "adjustment");
-        domain.forEachAdjustment(adjustment -> {
-            adjustments.checkNext(adjustment.seq());
-            lookup.apply(adjustment.reservationId()).addAdjustment(adjustment);
-        });
-
-        ConfigHistory history = Objects.requireNonNull(network.findHistory(id));
-        Instant now = Instant.now();
-        for (Evidence subject : evidence.values()) {
-            if (isOmitted(ReservationIds.getOrigin(subject.reservationId))
-                    || isOfFormerCustomer(subject.reservationId)) {
-                unlistedEvidence.add(subject);
-                unlistedIds.add(subject.reservationId);
-                subject.findDuplicates().forEach(violations::add);
-                continue;
-            }
-            OriginRecord before = findFirstRead(subject.reservationId);
-            if (subject.lacksRefusalDecision(before)
-                    && !id.equals(ReservationIds.getOrigin(subject.reservationId))
-                    && history.mayHaveLostRecordsOf(before.createdAtS())) {
-                subject.decisionLost = true;
-                lostDecisionCount.increment();
-                firstLostDecisionS.accumulate(before.createdAtS());
-            }
-            subject.priceChecked = before.outcome().confirmed();
-            if (before.progress() == Progress.PENDING
-                    || !subject.findViolations(before, before, network, now).isEmpty()) {
-                mismatches.add(subject);
-            }
-        }
+        readTimesByDomain.put(id, Instant.now());
     }
 
     private Map<String, OriginRecord> readOriginsAgain(Set<String> reservationIds) throws InterruptedException {
         Map<String, OriginRecord> secondRead = new ConcurrentHashMap<>();
         forEachDomain(
                 reservationIds.stream().map(ReservationIds::getOrigin).collect(Collectors.toSet()),
-                PARALLEL_DOMAIN_COUNT,
+                THREAD_COUNT,
                 (id, domain) -> domain.forEachReservation(document -> {
                     if (reservationIds.contains(document.reservationId())) {
                         secondRead.put(document.reservationId(), OriginRecord.summarizeReservation(document));
@@ -331,12 +216,12 @@ public final class Audit {
         return secondRead;
     }
 
-    private void recheckMismatches() throws InterruptedException {
+    private void recheckMismatches(Collection<Evidence> mismatches) throws InterruptedException {
         Map<String, OriginRecord> secondRead = readOriginsAgain(
                 mismatches.stream().map(subject -> subject.reservationId).collect(Collectors.toSet()));
         Instant now = Instant.now();
         for (Evidence subject : mismatches) {
-            OriginRecord before = findFirstRead(subject.reservationId);
+            OriginRecord before = subject.firstRead;
             OriginRecord after = secondRead.getOrDefault(subject.reservationId, OriginRecord.UNKNOWN);
             if (!after.progress().isAtLeast(before.progress())
                     || (before.progress().isAtLeast(Progress.DECIDED)
@@ -356,7 +241,16 @@ public final class Audit {
     }
 
     /** Reservations that are still not released after every other read were all confirmed at one instant. */
-    private void checkConfirmedLoad() throws InterruptedException {
+    private void checkConfirmedLoad(RowPartitions rows) throws InterruptedException {
+        Set<String> suspectLinkIds = confirmedLoad.listSuspectLinks();
+        if (suspectLinkIds.isEmpty()) {
+            return;
+        }
+        forEachPartition(index -> rows.forEachRow(index, row -> {
+            if (row instanceof OriginRow(String id, OriginRecord record) && record.isBooked()) {
+                confirmedLoad.addConfirmation(id, record.outcome(), suspectLinkIds::contains);
+            }
+        }));
         Set<String> overbookedIds = confirmedLoad.listOverbookedIds();
         if (!overbookedIds.isEmpty()) {
             Map<String, OriginRecord> released = Maps.filterValues(
@@ -382,16 +276,13 @@ public final class Audit {
 
     /** A request needs no hold to be stuck. One at a domain that has not resumed waits for its operator. */
     private void checkPendingRequests(String id, DomainRecords domain) throws InterruptedException {
-        List<String> pendingIds = firstRead.entrySet().stream()
-                .filter(entry -> entry.getValue().progress() == Progress.PENDING
-                        && !entry.getValue().writtenOff()
-                        && ReservationIds.getOrigin(entry.getKey()).equals(id))
-                .map(Map.Entry::getKey)
+        List<String> ownIds = pendingIds.stream()
+                .filter(reservationId -> ReservationIds.getOrigin(reservationId).equals(id))
                 .toList();
         if (domains.keySet().stream().noneMatch(network::isRecovering)) {
             awaitResolution(
-                            pendingIds,
-                            () -> pendingIds.stream()
+                            ownIds,
+                            () -> ownIds.stream()
                                     .filter(domain.listPendingIds()::contains)
                                     .toList())
                     .forEach(reservationId -> violations.add(
@@ -399,15 +290,17 @@ public final class Audit {
         }
     }
 
-    /** Reads the charges again, since a commit that was under way at the first read has ended with its holds. */
-    private void checkUnlistedReservations() throws InterruptedException {
+    /** Reads the charges again, since a commit that was under way at the first read has ended with its holds. Returns the number of reservations. */
+    private long checkUnlistedReservations(Collection<Evidence> unlistedEvidence) throws InterruptedException {
+        Set<String> unlistedIds =
+                unlistedEvidence.stream().map(subject -> subject.reservationId).collect(Collectors.toSet());
         if (unlistedIds.isEmpty()) {
-            return;
+            return 0;
         }
         Map<List<String>, LedgerEntry> charges = new ConcurrentHashMap<>();
         forEachDomain(
                 domains.keySet(),
-                PARALLEL_DOMAIN_COUNT,
+                THREAD_COUNT,
                 (id, domain) -> domain.forEachCharge(charge -> {
                     if (unlistedIds.contains(charge.reservationId())) {
                         charges.put(List.of(id, charge.reservationId()), charge);
@@ -416,6 +309,7 @@ public final class Audit {
         unlistedEvidence.forEach(subject -> subject.findUnlistedViolations(
                         domains.keySet(), domain -> charges.get(List.of(domain, subject.reservationId)))
                 .forEach(violations::add));
+        return unlistedIds.size();
     }
 
     /** Polls {@code readRemaining} until it returns nothing, or for {@link #holdTimeout}. Returns its last result. */
@@ -443,54 +337,19 @@ public final class Audit {
     }
 
     private void forEachDomain(Collection<String> ids, int threadCount, DomainTask task) throws InterruptedException {
-        ExecutorService executor = Executors.newFixedThreadPool(threadCount);
-        try {
-            Map<String, Future<@Nullable Void>> results = new TreeMap<>();
-            for (String id : ids) {
-                results.put(id, executor.submit(() -> {
-                    task.run(id, Objects.requireNonNull(domains.get(id)));
-                    return null;
-                }));
-            }
-            for (var result : results.entrySet()) {
-                awaitDomain(result.getKey(), result.getValue());
-            }
-        } finally {
-            executor.shutdownNow();
-        }
+        Tasks.runAll(
+                ids.stream()
+                        .map(id ->
+                                new Task("domain " + id, () -> task.run(id, Objects.requireNonNull(domains.get(id)))))
+                        .toList(),
+                threadCount);
     }
 
-    private static void awaitDomain(String id, Future<?> result) throws InterruptedException {
-        try {
-            result.get();
-        } catch (ExecutionException failure) {
-            Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-            if (cause instanceof BrokerException || cause instanceof CommandException) {
-                throw new CommandException(
-                        "the audit is incomplete, because of domain " + id + ": " + cause.getMessage(), cause);
-            }
-            throw new IllegalStateException("the audit of domain " + id + " failed", cause);
-        }
-    }
-
-    /** Requires the {@code seq} of a listing to count from 1 without gaps or repetitions. */
-    private final class SequenceCheck {
-        private final Promise promise;
-        private final String domain;
-        private final String recordKind;
-        private long lastSeq;
-
-        SequenceCheck(Promise promise, String domain, String recordKind) {
-            this.promise = promise;
-            this.domain = domain;
-            this.recordKind = recordKind;
-        }
-
-        void checkNext(long seq) {
-            if (seq != lastSeq + 1) {
-                violations.add(promise, domain, recordKind + " seq=" + seq + " follows seq=" + lastSeq);
-            }
-            lastSeq = seq;
-        }
+    private static void forEachPartition(IntConsumer action) throws InterruptedException {
+        Tasks.runAll(
+                IntStream.range(0, RowPartitions.PARTITION_COUNT)
+                        .mapToObj(index -> new Task("a record", () -> action.accept(index)))
+                        .toList(),
+                THREAD_COUNT);
     }
 }

@@ -17,6 +17,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -28,21 +30,55 @@ import java.util.stream.Stream;
  */
 final class ConfirmedLoadCheck {
     private final Map<String, LinkCapacity> capacities = new HashMap<>();
+    private final Map<String, LoadSweep> originSweepsByLink = new ConcurrentHashMap<>();
     private final ListMultimap<Set<String>, Load> loadsByLinkGroup = ArrayListMultimap.create();
 
     synchronized void addCapacities(List<LinkCapacity> links) {
         links.forEach(capacity -> capacities.put(capacity.link().id(), capacity));
     }
 
-    /** {@code outcome} is a confirmation without a known release. */
-    void addConfirmation(String reservationId, Outcome outcome) {
+    /** Adds an origin's confirmation without a known release to the sums only. See {@link #listSuspectLinks}. */
+    void sumConfirmation(String reservationId, Outcome outcome) {
+        Load load = createLoad(reservationId, outcome);
+        outcome.route()
+                .streamLinks()
+                .distinct()
+                .forEach(linkId -> originSweepsByLink
+                        .computeIfAbsent(linkId, _ -> new LoadSweep())
+                        .addLoad(load));
+    }
+
+    /**
+     * Returns the links whose sums exceed a capacity. The sums can count a reservation twice, or after its release, so the
+     * origins' confirmations on these links must then be passed to {@link #addConfirmation}.
+     */
+    synchronized Set<String> listSuspectLinks() {
+        Set<Set<String>> groups = new HashSet<>(loadsByLinkGroup.keySet());
+        originSweepsByLink.keySet().forEach(linkId -> groups.add(Set.of(linkId)));
+        Set<String> linkIds = new HashSet<>();
+        for (Set<String> group : groups) {
+            LoadSweep sweep = LoadSweep.sumLoads(collectLoads(group).values());
+            group.stream().map(originSweepsByLink::get).filter(Objects::nonNull).forEach(sweep::addSweep);
+            if (findExcess(group, sweep).isPresent()) {
+                linkIds.addAll(group);
+            }
+        }
+        return linkIds;
+    }
+
+    /** Adds {@code outcome}, a confirmation without a known release, on those of its links that {@code linkFilter} accepts. */
+    void addConfirmation(String reservationId, Outcome outcome, Predicate<String> linkFilter) {
         addLoad(
-                new Load(
-                        reservationId,
-                        outcome.mbps(),
-                        Instant.ofEpochSecond(outcome.startS()),
-                        Instant.ofEpochSecond(outcome.endS())),
-                outcome.route().streamLinks().map(Set::of));
+                createLoad(reservationId, outcome),
+                outcome.route().streamLinks().filter(linkFilter).map(Set::of));
+    }
+
+    private static Load createLoad(String reservationId, Outcome outcome) {
+        return new Load(
+                reservationId,
+                outcome.mbps(),
+                Instant.ofEpochSecond(outcome.startS()),
+                Instant.ofEpochSecond(outcome.endS()));
     }
 
     /** {@code foreignLinkGroups} are those that the allocation implies beyond its own links. */
@@ -63,7 +99,7 @@ final class ConfirmedLoadCheck {
         Set<String> reservationIds = new HashSet<>();
         for (Set<String> group : loadsByLinkGroup.keySet()) {
             Collection<Load> loads = collectLoads(group).values();
-            if (findExcess(group, loads).isPresent()) {
+            if (findExcess(group, LoadSweep.sumLoads(loads)).isPresent()) {
                 loads.forEach(load -> reservationIds.add(load.reservationId()));
             }
         }
@@ -76,7 +112,7 @@ final class ConfirmedLoadCheck {
         for (Set<String> group : loadsByLinkGroup.keySet()) {
             Map<String, Load> loads = collectLoads(group);
             loads.keySet().removeIf(releasedIds::contains);
-            findExcess(group, loads.values())
+            findExcess(group, LoadSweep.sumLoads(loads.values()))
                     .ifPresent(excess -> violations.add(new Violation(
                             Promise.CAPACITY, String.join("+", new TreeSet<>(group)), "confirmed " + excess)));
         }
@@ -94,9 +130,9 @@ final class ConfirmedLoadCheck {
         return loads;
     }
 
-    private Optional<String> findExcess(Set<String> group, Collection<Load> loads) {
+    private Optional<String> findExcess(Set<String> group, LoadSweep sweep) {
         List<LinkCapacity> links =
                 group.stream().map(capacities::get).filter(Objects::nonNull).toList();
-        return links.size() == group.size() ? LoadSweep.findExcess(loads, links) : Optional.empty();
+        return links.size() == group.size() ? sweep.findExcess(links) : Optional.empty();
     }
 }

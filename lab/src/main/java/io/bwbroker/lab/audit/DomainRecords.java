@@ -46,7 +46,7 @@ interface DomainRecords {
 
     List<Hold> listHolds();
 
-    List<Allocation> listAllocations();
+    void forEachAllocation(Consumer<Allocation> consumer);
 
     void forEachDecision(Consumer<Decision> consumer);
 

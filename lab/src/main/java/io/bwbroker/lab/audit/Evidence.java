@@ -21,16 +21,19 @@ final class Evidence {
 
     final String domain;
     final String reservationId;
-    /** The time of the first admit decision, or null. */
-    @Nullable
-    Instant admittedAt;
+    /** The origin's record when it was first read. */
+    final OriginRecord firstRead;
 
-    boolean refused;
-    /** The reservation was confirmed before the audit read the terms. */
-    boolean priceChecked;
+    /** The origin's record names the domain, or the domain has more than decisions. */
+    boolean needsCheck;
+
     /** The refusal preceded the end of a recovery. Outside the origin, no answer waits for the deposit of its decision. */
     boolean decisionLost;
 
+    /** The time of the first admit decision, or null. */
+    private @Nullable Instant admittedAt;
+
+    private boolean refused;
     private int allocationCount;
     private int chargeCount;
     private int creditCount;
@@ -41,34 +44,39 @@ final class Evidence {
 
     private record Amounts(long amountMicros, String payer, long downstreamMicros) {}
 
-    Evidence(String domain, String reservationId) {
+    Evidence(String domain, String reservationId, OriginRecord firstRead) {
+        this.firstRead = firstRead;
         this.domain = domain;
         this.reservationId = reservationId;
     }
 
-    void addAllocation(Allocation listed) {
-        allocationCount++;
-        allocation = listed;
-    }
-
-    void addCharge(LedgerEntry entry) {
-        chargeCount++;
-        charge = new Amounts(entry.amountMicros(), entry.payer().intern(), entry.downstreamMicros());
-        downstreamDomain = entry.downstreamDomain() == null
-                ? null
-                : entry.downstreamDomain().intern();
-    }
-
-    void addCredit(LedgerEntry entry) {
-        creditCount++;
-        credit = new Amounts(entry.amountMicros(), "", 0);
-    }
-
-    /** Follows the credits. The credit of an adjustment is unknown if it was written after they were read. */
-    void addAdjustment(LedgerEntry entry) {
-        if (credit != null) {
-            credit = new Amounts(LongMath.saturatedAdd(credit.amountMicros(), entry.amountMicros()), "", 0);
+    /** The rows of one listing must come in their order, and adjustments after credits. */
+    void addRow(Row.DomainRow row) {
+        switch (row) {
+            case Row.AllocationRow listed -> {
+                allocationCount++;
+                allocation = listed.allocation();
+            }
+            case Row.AdmissionRow admission -> admittedAt = Objects.requireNonNullElse(admittedAt, admission.time());
+            case Row.RefusalRow _ -> refused = true;
+            case Row.ChargeRow entry -> {
+                chargeCount++;
+                charge = new Amounts(entry.amountMicros(), entry.payer(), entry.downstreamMicros());
+                downstreamDomain = entry.downstreamDomain();
+            }
+            case Row.CreditRow entry -> {
+                creditCount++;
+                credit = new Amounts(entry.amountMicros(), "", 0);
+            }
+            case Row.AdjustmentRow entry -> {
+                // Its credit is unknown if that was written after the credits were read.
+                if (credit != null) {
+                    credit = new Amounts(LongMath.saturatedAdd(credit.amountMicros(), entry.amountMicros()), "", 0);
+                }
+            }
         }
+        // A decision without other records is normal: the origin can abort an attempt, or lose it in a failover.
+        needsCheck |= !(row instanceof Row.AdmissionRow || row instanceof Row.RefusalRow);
     }
 
     /** Adds the allocation, if there is one, on its own links, on the borders that the charge names and at the origin. */
@@ -267,7 +275,8 @@ final class Evidence {
 
     /** The API shows neither earlier terms nor the price that a replacement keeps. */
     private void checkPrice(List<Violation> violations, OriginRecord record, int hopIndex, ConfigHistory history) {
-        if (!priceChecked
+        // Only a reservation of the first read was confirmed before the audit read the terms.
+        if (!firstRead.outcome().confirmed()
                 || record.replacement()
                 || admittedAt == null
                 || !admittedAt.isAfter(history.pricingStart())

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.client.Json;
 import io.bwbroker.client.Reservation;
+import io.bwbroker.lab.audit.Row.HistoryRow;
 import io.bwbroker.lab.audit.Violation.Promise;
 import io.bwbroker.lab.load.HistoryWriter;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -58,8 +60,8 @@ final class HistoryCheck {
         this.violations = violations;
     }
 
-    /** Returns the number of responses in {@code file}. */
-    long checkFile(Path file) {
+    /** Adds the responses in {@code file} to {@code rows}, and returns their number. */
+    static long copyFile(Path file, int fileIndex, RowPartitions rows) {
         long lineNumber = 1;
         try (JsonParser parser = Json.MAPPER.createParser(file.toFile())) {
             JsonNode header = Json.MAPPER.readTree(parser);
@@ -67,22 +69,39 @@ final class HistoryCheck {
                 throw new IOException("expected {\"format_version\":" + HistoryWriter.FORMAT_VERSION + "}");
             }
             for (lineNumber++; parser.nextToken() != null; lineNumber++) {
-                checkEntry(Json.MAPPER.readValue(parser, Entry.class));
+                JsonNode entry = Json.MAPPER.readTree(parser);
+                if (!entry.hasNonNull("reservation_id") || !entry.hasNonNull("method")) {
+                    throw new IOException("reservation_id and method are required");
+                }
+                rows.addRow(
+                        new HistoryRow(entry.get("reservation_id").asText(), fileIndex, lineNumber, Json.write(entry)));
             }
         } catch (IOException failure) {
-            throw new CommandException(
-                    "cannot read history file " + file + ", line " + lineNumber + ": " + failure.getMessage(), failure);
+            throw describeFailure(file, lineNumber, failure);
         }
-        timelines.forEach(this::checkOrder);
-        lostConfirmations.keySet().removeIf(deletedIds::contains);
-        lostConfirmations.forEach(confirmedLoad::addConfirmation);
         return lineNumber - 2;
     }
 
-    private void checkEntry(@Nullable Entry entry) throws IOException {
-        if (entry == null || entry.reservationId() == null || entry.method() == null) {
-            throw new IOException("reservation_id and method are required");
+    /** {@code rows} must have all the responses of {@code file} about their reservations. */
+    void checkRows(Path file, List<HistoryRow> rows) {
+        for (HistoryRow row : rows) {
+            try {
+                checkEntry(Json.MAPPER.readValue(row.entry(), Entry.class));
+            } catch (IOException failure) {
+                throw describeFailure(file, row.lineNumber(), failure);
+            }
         }
+        timelines.forEach(this::checkOrder);
+        lostConfirmations.keySet().removeIf(deletedIds::contains);
+        lostConfirmations.forEach((id, outcome) -> confirmedLoad.addConfirmation(id, outcome, _ -> true));
+    }
+
+    private static CommandException describeFailure(Path file, long lineNumber, IOException failure) {
+        return new CommandException(
+                "cannot read history file " + file + ", line " + lineNumber + ": " + failure.getMessage(), failure);
+    }
+
+    private void checkEntry(Entry entry) throws IOException {
         boolean isPut = entry.method().equals("PUT");
         if (entry.method().equals("DELETE")) {
             deletedIds.add(entry.reservationId());

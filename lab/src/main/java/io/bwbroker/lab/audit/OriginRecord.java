@@ -1,7 +1,5 @@
 package io.bwbroker.lab.audit;
 
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
 import com.google.common.primitives.ImmutableLongArray;
 import io.bwbroker.client.Hop;
 import io.bwbroker.client.Refusal;
@@ -13,7 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A reservation document in the compact form in which the audit keeps millions.
+ * What the audit keeps of a reservation document.
  *
  * @param creditsMicros by hop; {@link #ABSENT} before a release
  * @param firstPresumedIndex of the first hop with a presumed credit, or the number of hops
@@ -31,7 +29,6 @@ record OriginRecord(
     static final long ABSENT = Long.MIN_VALUE;
 
     private static final ImmutableLongArray NO_AMOUNTS = ImmutableLongArray.of();
-    private static final Interner<Route> ROUTES = Interners.newWeakInterner();
 
     static final OriginRecord UNKNOWN = new OriginRecord(
             Progress.UNKNOWN,
@@ -72,7 +69,7 @@ record OriginRecord(
                 hops.stream().map(Hop::decision).toList());
         Outcome outcome = new Outcome(
                 document.isConfirmed(),
-                ROUTES.intern(route),
+                route,
                 document.mbps(),
                 document.start().getEpochSecond(),
                 document.end().getEpochSecond(),
@@ -94,6 +91,11 @@ record OriginRecord(
     private static ImmutableLongArray collectAmounts(List<Hop> hops, Function<Hop, @Nullable Long> amount) {
         return ImmutableLongArray.copyOf(
                 hops.stream().mapToLong(hop -> Objects.requireNonNullElse(amount.apply(hop), ABSENT)));
+    }
+
+    /** Returns whether it is confirmed, and no release has begun. */
+    boolean isBooked() {
+        return progress == Progress.DECIDED && outcome.confirmed();
     }
 
     boolean isRefused() {

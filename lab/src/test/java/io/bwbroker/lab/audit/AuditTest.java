@@ -293,12 +293,10 @@ class AuditTest {
             transit.holds.add(createHold("new", 2 * MBPS));
         });
 
-        assertThat(CapacityCheck.findViolations(
-                        transit,
-                        transit.listAllocations(),
-                        transit.listHolds(),
-                        LinkCapacity.readCapacities(transit),
-                        new ReplacedLoads(Map.of())))
+        CapacityCheck check = new CapacityCheck(transit, new ReplacedLoads(Map.of()));
+        transit.forEachAllocation(check::addAllocation);
+
+        assertThat(check.findViolations(transit.listHolds(), LinkCapacity.readCapacities(transit)))
                 .isEmpty();
     }
 

@@ -130,8 +130,8 @@ final class FakeDomain implements DomainRecords {
     }
 
     @Override
-    public List<Allocation> listAllocations() {
-        return readListing(Listing.ALLOCATIONS, allocations);
+    public void forEachAllocation(Consumer<Allocation> consumer) {
+        readListing(Listing.ALLOCATIONS, allocations).forEach(consumer);
     }
 
     @Override
