@@ -38,8 +38,11 @@ final class ElectionCoordinator {
     private static final long STAGGER_MS = 25;
     /** How long a member that granted a pre-vote suspends its own, so that the vote is not split. */
     private static final long YIELD_MS = 100;
+    /** The least election timeout, in round trips. */
+    private static final double ELECTION_ROUND_TRIP_COUNT = 1.5;
 
     private final ReplicaEnvironment environment;
+    private final int electionTimeoutMs;
     private final ReplicaClock clock;
     private final DurableRaftLog log;
     private final RaftEngine engine;
@@ -72,6 +75,7 @@ final class ElectionCoordinator {
 
     ElectionCoordinator(
             ReplicaEnvironment environment,
+            ReplicaOptions options,
             ReplicaClock clock,
             DurableRaftLog log,
             RaftEngine engine,
@@ -81,6 +85,7 @@ final class ElectionCoordinator {
             BooleanSupplier stateUsable,
             IntSupplier firstLiveTerm) {
         this.environment = environment;
+        electionTimeoutMs = options.electionTimeoutMs();
         this.clock = clock;
         this.log = log;
         this.engine = engine;
@@ -95,6 +100,19 @@ final class ElectionCoordinator {
 
     boolean isElectable() {
         return !guard.isExcluded() && stateUsable.getAsBoolean();
+    }
+
+    /** Returns the factor by which the election timeout must grow to outlast the round trip to every member. */
+    double computeTimeoutFactor() {
+        long roundTripMs = 0;
+        for (int index = 0; index < environment.memberCount(); index++) {
+            if (links.isConnected(index)) {
+                roundTripMs = Math.max(
+                        roundTripMs,
+                        environment.networkProbe().readSendCounters(index).minRoundTripMs());
+            }
+        }
+        return ELECTION_ROUND_TRIP_COUNT * roundTripMs / electionTimeoutMs;
     }
 
     void handleHeader(int senderIndex, MessageHeader header) {

@@ -32,6 +32,7 @@ final class EntryApplier {
     private LogPosition recordedCommit = LogPosition.START;
 
     private long appliedBytes;
+    private int proposedBytes;
 
     EntryApplier(ReplicaStorage storage, StateMachine stateMachine) {
         this(storage, stateMachine::restore, stateMachine::applyEntry);
@@ -79,11 +80,18 @@ final class EntryApplier {
     /** Keeps the leader's next record, so that it is applied without a read of the log. */
     void addProposal(int term, byte[] entry) {
         proposals.add(new Proposal(log.endOffset().offset(), term, entry));
+        proposedBytes += entry.length;
+    }
+
+    /** Returns the size of the proposals that have not been applied. */
+    int getProposedBytes() {
+        return proposedBytes;
     }
 
     /** Call it when leadership is lost, because the log may then be truncated. */
     void clearProposals() {
         proposals.clear();
+        proposedBytes = 0;
     }
 
     /** Applies one slice of the records below {@code highWatermark}, and returns whether more remain. */
@@ -132,7 +140,7 @@ final class EntryApplier {
         appliedBytes += entryBytes + RECORD_OVERHEAD_BYTES;
         store.markApplied(position);
         while (!proposals.isEmpty() && proposals.element().offset < position.offset()) {
-            proposals.remove();
+            proposedBytes -= proposals.remove().entry.length;
         }
     }
 }

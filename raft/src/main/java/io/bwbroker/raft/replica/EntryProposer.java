@@ -13,12 +13,16 @@ final class EntryProposer {
     /** A full entry gains nothing by waiting for the one in flight. Together they still fit in the log's cache. */
     private static final int EXTRA_FULL_ENTRY_COUNT = 2;
 
+    /** Limits the entries that the distance adds, so that they too stay in the log's cache. */
+    private static final int MAX_TRANSIT_BYTES = 512 << 10;
+
     private final ReplicaEnvironment environment;
     private final ReplicaOptions options;
     private final ReplicaClock clock;
     private final DurableRaftLog log;
     private final RaftEngine engine;
     private final EntryApplier applier;
+    private final FetchScheduler fetches;
     private final StateMachine stateMachine;
 
     private int leadingTerm = NOT_LEADING;
@@ -33,8 +37,12 @@ final class EntryProposer {
 
     private long proposalTimeMs = Long.MAX_VALUE;
 
-    /** When the latest entry was proposed, until it is applied. */
+    private long lastProposalMs;
+
+    /** When the entry that ends at {@code roundEndOffset} was proposed, until it is applied. */
     private long roundStartMs = NO_ROUND;
+
+    private long roundEndOffset;
 
     /** A moving average of the time from an entry's proposal until it is applied. */
     private double roundMs;
@@ -51,6 +59,7 @@ final class EntryProposer {
             DurableRaftLog log,
             RaftEngine engine,
             EntryApplier applier,
+            FetchScheduler fetches,
             StateMachine stateMachine) {
         this.environment = environment;
         this.options = options;
@@ -58,6 +67,7 @@ final class EntryProposer {
         this.log = log;
         this.engine = engine;
         this.applier = applier;
+        this.fetches = fetches;
         this.stateMachine = stateMachine;
     }
 
@@ -125,10 +135,16 @@ final class EntryProposer {
         }
         int maxInFlightCount =
                 options.maxInFlightEntries() + (urgency == StateMachine.Urgency.FULL ? EXTRA_FULL_ENTRY_COUNT : 0);
-        if (log.endOffset().offset() - applier.getPosition().offset() >= maxInFlightCount) {
+        long inFlightCount = log.endOffset().offset() - applier.getPosition().offset();
+        if (inFlightCount < maxInFlightCount) {
+            return proposalTimeMs - nowMs;
+        }
+        int roundTripMs = fetches.getPipeliningRoundTripMs();
+        if (inFlightCount >= options.maxInFlightEntries() + Pacer.computeTransitEntryCount(roundTripMs)
+                || applier.getProposedBytes() >= MAX_TRANSIT_BYTES) {
             return ReplicaClock.NO_DEADLINE_MS;
         }
-        return proposalTimeMs - nowMs;
+        return Math.max(proposalTimeMs, lastProposalMs + Pacer.computeEntrySpacingMs(roundTripMs)) - nowMs;
     }
 
     int getPacingDelayMs() {
@@ -152,9 +168,9 @@ final class EntryProposer {
             return ReplicaClock.NO_DEADLINE_MS;
         }
         long nowMs = clock.getElapsedMs();
-        if (roundStartMs != NO_ROUND
-                && applier.getPosition().offset() == log.endOffset().offset()) {
-            roundMs += (Math.min(nowMs - roundStartMs, pacingDelayMs) - roundMs) / AVERAGED_ROUND_COUNT;
+        if (roundStartMs != NO_ROUND && applier.getPosition().offset() >= roundEndOffset) {
+            int maxRoundMs = pacingDelayMs + fetches.getPipeliningRoundTripMs();
+            roundMs += (Math.min(nowMs - roundStartMs, maxRoundMs) - roundMs) / AVERAGED_ROUND_COUNT;
             roundStartMs = NO_ROUND;
         }
         long delayMs = scheduleEntry(nowMs);
@@ -163,7 +179,11 @@ final class EntryProposer {
         }
         clearSchedule();
         proposedEntryCount++;
-        roundStartMs = nowMs;
+        lastProposalMs = nowMs;
+        if (roundStartMs == NO_ROUND) {
+            roundStartMs = nowMs;
+            roundEndOffset = log.endOffset().offset() + 1;
+        }
         byte[] entry = stateMachine.pollEntry();
         applier.addProposal(leadingTerm, entry);
         engine.appendRecord(entry);

@@ -9,6 +9,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
  * Builds, inspects and encodes the library's fetch messages, which are nearly all of a group's traffic. The encoding has
@@ -68,6 +69,15 @@ final class FetchMessages {
     /** Requires {@link #isRecordsResponse}. */
     static MemoryRecords getRecords(ApiMessage response) {
         return (MemoryRecords) getPartition((FetchResponseData) response).records();
+    }
+
+    /** Returns the offset after the records of a response to a fetch of {@code fetchOffset}. */
+    static long findEndOffset(FetchResponseData response, long fetchOffset) {
+        long endOffset = fetchOffset;
+        for (RecordBatch batch : getRecords(response).batches()) {
+            endOffset = batch.nextOffset();
+        }
+        return endOffset;
     }
 
     static FetchResponseData createRecordsResponse(int term, int leaderIndex, long highWatermark, BaseRecords records) {

@@ -1,10 +1,13 @@
 package io.bwbroker.raft.replica;
 
 import io.bwbroker.raft.log.DurableRaftLog;
+import io.bwbroker.raft.replica.GroupMessage.EarlyResponse;
 import io.bwbroker.raft.replica.GroupMessage.Request;
 import io.bwbroker.raft.replica.GroupMessage.Response;
+import io.bwbroker.raft.replica.GroupMessage.StreamState;
 import io.bwbroker.raft.replica.GroupMessage.TermEnds;
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -19,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * of everything before its offset and the request for more.
  *
  * <p>Only as many followers as a majority needs are <em>eager</em> and receive each entry at once. The others are
- * <em>lazy</em> and receive batches.
+ * <em>lazy</em> and receive batches. A distant eager follower gets the response to its next fetch before that fetch arrives; see
+ * {@link FetchStream}.
  */
 final class FetchScheduler {
     /** Added to a member index to get an ID outside the voter set, whose acknowledgements the library ignores. */
@@ -27,15 +31,25 @@ final class FetchScheduler {
     /** A lazy follower's batch is sent early at this size, while it is still in the log's cache. */
     private static final int MAX_LAZY_BATCH_BYTES = 256 << 10;
 
+    /** A follower that has delayed a commit does not replace a more distant one for this long. */
+    private static final long STALL_MEMORY_MS = 10_000;
+
     private static final class Follower {
         final int index;
+        final RoundTripMeter roundTripMeter = new RoundTripMeter();
 
         @Nullable
         Request fetch;
 
         long receiveTimeMs;
-        /** Whether the library has counted {@code fetch} as an acknowledgement. */
-        boolean submitted;
+        /** How much of {@code fetch} the library has counted as an acknowledgement. */
+        long submittedOffset;
+
+        int streamId;
+        /** The end of the records that the stream has been sent, or 0 unless the follower is distant. */
+        long sentOffset;
+
+        long lastStallMs;
 
         /** The end of the follower's log, if its last record is of the current term, or else 0. */
         long matchOffset;
@@ -49,9 +63,23 @@ final class FetchScheduler {
         Follower(int index) {
             this.index = index;
         }
+
+        /** Returns whether it has a fetch that no response has answered, not even an early one. */
+        boolean isWaiting() {
+            return fetch != null && matchOffset >= sentOffset;
+        }
+
+        int getRoundTripMs() {
+            return roundTripMeter.getRoundTripMs();
+        }
+
+        boolean isDistant() {
+            return getRoundTripMs() >= Pacer.MIN_PIPELINING_ROUND_TRIP_MS;
+        }
     }
 
     private final ReplicaOptions options;
+    private final LongSupplier wallClockMs;
     private final ReplicaClock clock;
     private final DurableRaftLog log;
     private final RaftEngine engine;
@@ -84,6 +112,7 @@ final class FetchScheduler {
         this.uplinkMonitor = uplinkMonitor;
         this.termHistory = termHistory;
         this.options = options;
+        wallClockMs = environment.wallClockMs();
         this.clock = clock;
         this.log = log;
         this.engine = engine;
@@ -101,14 +130,33 @@ final class FetchScheduler {
         mayHoldFetch = true;
         follower.fetch = fetch;
         follower.receiveTimeMs = clock.getElapsedMs();
-        follower.submitted = false;
+        follower.submittedOffset = 0;
         follower.voting = voting;
         follower.eager &= voting;
         FetchRequestData.FetchPartition partition = getPartition(fetch);
         follower.matchOffset = partition.lastFetchedEpoch() == term && !termHistory.isTermReused(partition)
                 ? partition.fetchOffset()
                 : 0;
+        StreamState stream = fetch.stream();
+        if (stream == null || stream.id() != follower.streamId || follower.matchOffset == 0) {
+            follower.streamId = stream == null ? 0 : stream.id();
+            follower.sentOffset = 0;
+        }
+        if (stream != null && stream.echoTimeMs() != MemberLinks.NO_ECHO) {
+            follower.roundTripMeter.addSample(wallClockMs.getAsLong() - stream.echoTimeMs(), follower.receiveTimeMs);
+        }
         ((FetchRequestData) fetch.data()).replicaState().setReplicaId(memberIndex + (voting ? 0 : OBSERVER_ID_BASE));
+    }
+
+    /** Returns the round-trip time to the most distant eager follower, or 0 if none gets early responses. */
+    int getPipeliningRoundTripMs() {
+        int roundTripMs = 0;
+        for (Follower follower : followers) {
+            if (follower.eager && follower.sentOffset > 0) {
+                roundTripMs = Math.max(roundTripMs, follower.getRoundTripMs());
+            }
+        }
+        return roundTripMs;
     }
 
     /** Returns how often an eager follower was replaced for delaying a commit. */
@@ -135,13 +183,14 @@ final class FetchScheduler {
         }
         for (Follower follower : followers) {
             Request fetch = follower.fetch;
+            // The library counts the leader's log as durable.
+            long offset = Math.min(follower.matchOffset, log.getDurableEndOffset());
             if (fetch != null
-                    && !follower.submitted
-                    && isAheadOfHighWatermark(follower)
-                    && !isAheadOfDurableLog(follower)
+                    && follower.voting
+                    && offset > Math.max(follower.submittedOffset, engine.getHighWatermark())
                     && continuesLog(follower, fetch)) {
-                follower.submitted = true;
-                engine.recordAcknowledgement(follower.index, follower.matchOffset);
+                follower.submittedOffset = offset;
+                engine.recordAcknowledgement(follower.index, offset);
             }
         }
     }
@@ -170,20 +219,15 @@ final class FetchScheduler {
         long delayMs = engine.getQuorum().isLeader() ? selectEagerFollowers() : ReplicaClock.NO_DEADLINE_MS;
         boolean heartbeatDue = false;
         for (Follower follower : followers) {
-            heartbeatDue |= follower.fetch != null && nowMs >= follower.lastResponseMs + options.heartbeatIntervalMs();
+            heartbeatDue |= follower.isWaiting() && nowMs >= follower.lastResponseMs + options.heartbeatIntervalMs();
         }
         // Heartbeats that are half due join one that is due, so that an idle leader wakes once for all followers.
         long heartbeatIntervalMs = options.heartbeatIntervalMs() / (heartbeatDue ? 2 : 1);
         for (Follower follower : followers) {
             Request fetch = follower.fetch;
-            if (fetch == null) {
-                continue;
-            }
-            if (nowMs >= getResponseTimeMs(follower, fetch, allEager, heartbeatIntervalMs)) {
+            if (fetch != null && nowMs >= getResponseTimeMs(follower, fetch, allEager, heartbeatIntervalMs)) {
                 follower.fetch = null;
-                follower.lastResponseMs = nowMs;
-                follower.logEndAtLastResponse = log.endOffset().offset();
-                follower.appliedBytesAtLastResponse = applier.getAppliedBytes();
+                recordResponse(follower);
                 FetchResponseData response = createResponse(follower, fetch);
                 if (FetchMessages.namesSnapshot(response)) {
                     links.sendMessage(follower.index, new TermEnds(termHistory.getEncodedTermEnds()));
@@ -192,13 +236,36 @@ final class FetchScheduler {
                             follower.index, FetchMessages.getRecords(response).sizeInBytes());
                 }
                 links.sendMessage(follower.index, new Response(fetch.correlationId(), response));
-            } else {
+            } else if (fetch != null) {
                 mayHoldFetch = true;
                 long responseTimeMs = getResponseTimeMs(follower, fetch, allEager, options.heartbeatIntervalMs());
                 delayMs = Math.min(delayMs, responseTimeMs - nowMs);
             }
+            if (isEarlyResponseDue(follower)) {
+                recordResponse(follower);
+                FetchResponseData response = readRecords(follower, follower.sentOffset);
+                uplinkMonitor.recordEntries(
+                        follower.index, FetchMessages.getRecords(response).sizeInBytes());
+                links.sendMessage(follower.index, new EarlyResponse(follower.streamId, response));
+            }
         }
         return delayMs;
+    }
+
+    private void recordResponse(Follower follower) {
+        follower.lastResponseMs = clock.getElapsedMs();
+        follower.logEndAtLastResponse = log.endOffset().offset();
+        follower.appliedBytesAtLastResponse = applier.getAppliedBytes();
+    }
+
+    /** A follower that is catching up gets one response for each fetch, which limits the bytes in transit. */
+    private boolean isEarlyResponseDue(Follower follower) {
+        return follower.sentOffset > 0
+                && follower.eager
+                && follower.isDistant()
+                && engine.getQuorum().isLeader()
+                && follower.sentOffset >= Math.max(follower.logEndAtLastResponse, log.startOffset())
+                && follower.sentOffset < log.endOffset().offset();
     }
 
     /** Returns whether a fetch waits for the local sync. */
@@ -214,6 +281,7 @@ final class FetchScheduler {
     /** A fetch that continues the log only needs its records. The library's client answers every other. */
     private FetchResponseData createResponse(Follower follower, Request fetch) {
         QuorumState quorum = engine.getQuorum();
+        follower.sentOffset = 0;
         if (follower.matchOffset == 0 && quorum.isLeader() && termHistory.isTermReused(getPartition(fetch))) {
             FetchResponseData response = FetchMessages.createRecordsResponse(
                     term, quorum.leaderIdOrSentinel(), engine.getHighWatermark(), MemoryRecords.EMPTY);
@@ -225,14 +293,20 @@ final class FetchScheduler {
         }
         // The library also tracks liveness by acknowledgements, so a heartbeat repeats the last one.
         boolean heartbeat = follower.matchOffset == log.endOffset().offset();
-        if (follower.voting && (!follower.submitted || heartbeat)) {
+        if (follower.voting && (follower.submittedOffset < follower.matchOffset || heartbeat)) {
             engine.recordAcknowledgement(follower.index, follower.matchOffset);
         }
-        return FetchMessages.createRecordsResponse(
+        return readRecords(follower, follower.matchOffset);
+    }
+
+    private FetchResponseData readRecords(Follower follower, long offset) {
+        FetchResponseData response = FetchMessages.createRecordsResponse(
                 term,
-                quorum.leaderIdOrSentinel(),
+                engine.getQuorum().leaderIdOrSentinel(),
                 engine.getHighWatermark(),
-                log.read(follower.matchOffset, Isolation.UNCOMMITTED, FetchMessages.MAX_FETCH_BYTES).records);
+                log.read(offset, Isolation.UNCOMMITTED, FetchMessages.MAX_FETCH_BYTES).records);
+        follower.sentOffset = follower.isDistant() ? FetchMessages.findEndOffset(response, offset) : 0;
+        return response;
     }
 
     private long getResponseTimeMs(Follower follower, Request fetch, boolean allEager, long heartbeatIntervalMs) {
@@ -244,7 +318,7 @@ final class FetchScheduler {
             // A member that gets no leader's address retries at once, so the backoff is applied here.
             return follower.receiveTimeMs + RaftClientFactory.RETRY_BACKOFF_MS;
         }
-        if (isAheadOfDurableLog(follower)) {
+        if (!follower.isWaiting() || isAheadOfDurableLog(follower)) {
             return Long.MAX_VALUE;
         }
         if (follower.matchOffset == 0 || follower.matchOffset < follower.logEndAtLastResponse) {
@@ -273,12 +347,13 @@ final class FetchScheduler {
         }
 
         long nowMs = clock.getElapsedMs();
+        int roundTripMs = replaceDistantFollowers(nowMs);
         long highWatermark = engine.getHighWatermark();
         // The batch of a lazy follower can raise the high watermark, although the eager one is still silent.
         boolean stallContinues = false;
         for (Follower follower : followers) {
             stallContinues |= follower.eager
-                    && follower.fetch == null
+                    && !follower.isWaiting()
                     && follower.receiveTimeMs <= stallStartMs
                     && follower.matchOffset < highWatermark;
         }
@@ -290,31 +365,57 @@ final class FetchScheduler {
             stallStartMs = nowMs;
             lastHighWatermark = highWatermark;
         }
-        if (nowMs >= stallStartMs + options.promotionDelayMs()) {
+        long promotionDelayMs = options.promotionDelayMs() + roundTripMs;
+        if (nowMs >= stallStartMs + promotionDelayMs) {
             for (Follower follower : followers) {
                 if (follower.eager
-                        && follower.fetch == null
+                        && !follower.isWaiting()
                         && follower.matchOffset <= highWatermark
                         && promoteFollower()) {
                     follower.eager = false;
+                    follower.lastStallMs = nowMs;
                     stallCount++;
                     stallStartMs = nowMs;
                 }
             }
         }
         // If no follower could be promoted, the arrival of a fetch causes the next attempt.
-        long delayMs = stallStartMs + options.promotionDelayMs() - nowMs;
+        long delayMs = stallStartMs + promotionDelayMs - nowMs;
         return delayMs > 0 ? delayMs : ReplicaClock.NO_DEADLINE_MS;
+    }
+
+    /** Exchanges eager followers for lazy ones that are clearly nearer. Returns the longest round trip of a distant eager one, or 0. */
+    private int replaceDistantFollowers(long nowMs) {
+        int maxRoundTripMs = 0;
+        for (Follower follower : followers) {
+            if (!follower.eager || !follower.isDistant()) {
+                continue;
+            }
+            int roundTripMs = follower.getRoundTripMs();
+            maxRoundTripMs = Math.max(maxRoundTripMs, roundTripMs);
+            for (Follower other : followers) {
+                if (follower.eager
+                        && isPromotable(other)
+                        && other.matchOffset >= other.logEndAtLastResponse
+                        && nowMs - other.lastStallMs >= STALL_MEMORY_MS
+                        && other.getRoundTripMs() + Pacer.MIN_PIPELINING_ROUND_TRIP_MS <= roundTripMs) {
+                    follower.eager = false;
+                    other.eager = true;
+                }
+            }
+        }
+        return maxRoundTripMs;
+    }
+
+    private static boolean isPromotable(Follower follower) {
+        return !follower.eager && follower.voting && follower.isWaiting();
     }
 
     /** Makes the most up-to-date lazy follower with a waiting fetch eager. Returns whether there was one. */
     private boolean promoteFollower() {
         Follower best = null;
         for (Follower follower : followers) {
-            if (!follower.eager
-                    && follower.voting
-                    && follower.fetch != null
-                    && (best == null || follower.matchOffset > best.matchOffset)) {
+            if (isPromotable(follower) && (best == null || follower.matchOffset > best.matchOffset)) {
                 best = follower;
             }
         }
@@ -331,6 +432,7 @@ final class FetchScheduler {
             for (Follower follower : followers) {
                 follower.eager = false;
                 follower.matchOffset = 0;
+                follower.sentOffset = 0;
                 follower.logEndAtLastResponse = 0;
             }
         }

@@ -5,7 +5,9 @@ import io.bwbroker.raft.storage.LogPosition;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
 
 /** The body of a message between members. {@link MessageCodec} encodes it. */
 sealed interface GroupMessage {
@@ -35,8 +37,22 @@ sealed interface GroupMessage {
     /** Precedes a granted vote. {@code term} is the sender's {@code StateMachine.getFirstLiveTerm}. */
     record FirstLiveTerm(int term) implements GroupMessage {}
 
-    /** A request of the Raft library. */
-    record Request(int correlationId, ApiMessage data) implements GroupMessage {}
+    /** A request of the Raft library. Only a fetch has a {@code stream}, and not one of the previous release. */
+    record Request(
+            int correlationId, ApiMessage data, @Nullable StreamState stream) implements GroupMessage {
+        Request(int correlationId, ApiMessage data) {
+            this(correlationId, data, null);
+        }
+    }
+
+    /**
+     * @param id names the sender's {@link FetchStream}
+     * @param echoTimeMs see {@link MemberLinks#computeEchoTimeMs}
+     */
+    record StreamState(int id, long echoTimeMs) {}
+
+    /** Answers the fetch that will follow the previous response of a {@link FetchStream}. */
+    record EarlyResponse(int streamId, FetchResponseData data) implements GroupMessage {}
 
     record Response(int correlationId, ApiMessage data) implements GroupMessage {}
 

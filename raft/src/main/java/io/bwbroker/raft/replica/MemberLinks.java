@@ -33,6 +33,8 @@ final class MemberLinks implements GroupTransport.Listener {
         void handleDisconnect(int memberIndex);
     }
 
+    static final long NO_ECHO = 0;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(MemberLinks.class);
     /** Keeps clocks and progress current between members that exchange no Raft messages. */
     private static final long HEARTBEAT_INTERVAL_MS = 1000;
@@ -50,6 +52,9 @@ final class MemberLinks implements GroupTransport.Listener {
 
         long lastSendMs;
         long lastReceiveMs;
+        /** When {@code lastHeader} was read, on the scale of {@link ReplicaClock#getElapsedMs}. */
+        long lastHeaderElapsedMs;
+
         long silenceDeadlineMs;
         /** The last header received on the current connection. */
         @Nullable
@@ -189,6 +194,16 @@ final class MemberLinks implements GroupTransport.Listener {
         return links[memberIndex].lastHeader;
     }
 
+    /**
+     * Returns the wall clock of the member's last message, plus the time since this process read it, or {@link #NO_ECHO}. When the
+     * result arrives there, it is one round trip behind that clock.
+     */
+    long computeEchoTimeMs(int memberIndex) {
+        Link link = links[memberIndex];
+        MessageHeader header = link.lastHeader;
+        return header == null ? NO_ECHO : header.wallClockMs() + clock.readElapsedMs() - link.lastHeaderElapsedMs;
+    }
+
     /** Sends {@code message}, or drops it if the member is not connected. */
     void sendMessage(int memberIndex, GroupMessage message) {
         Link link = links[memberIndex];
@@ -275,6 +290,7 @@ final class MemberLinks implements GroupTransport.Listener {
             return;
         }
         link.lastHeader = header;
+        link.lastHeaderElapsedMs = clock.getElapsedMs();
         link.receiving = false;
         resetSilenceDeadline(link);
         handler.handleMessage(memberIndex, header, message);

@@ -6,6 +6,7 @@ import io.bwbroker.raft.replica.GroupMessage.ChunkRequest;
 import io.bwbroker.raft.replica.GroupMessage.ChunkResponse;
 import io.bwbroker.raft.replica.GroupMessage.ClockReport;
 import io.bwbroker.raft.replica.GroupMessage.CommitReport;
+import io.bwbroker.raft.replica.GroupMessage.EarlyResponse;
 import io.bwbroker.raft.replica.GroupMessage.FirstLiveTerm;
 import io.bwbroker.raft.replica.GroupMessage.HealthReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
@@ -16,6 +17,7 @@ import io.bwbroker.raft.replica.GroupMessage.LossReport;
 import io.bwbroker.raft.replica.GroupMessage.Padding;
 import io.bwbroker.raft.replica.GroupMessage.Request;
 import io.bwbroker.raft.replica.GroupMessage.Response;
+import io.bwbroker.raft.replica.GroupMessage.StreamState;
 import io.bwbroker.raft.replica.GroupMessage.TermEnds;
 import io.bwbroker.raft.replica.GroupMessage.TransferProgress;
 import io.bwbroker.raft.replica.GroupMessage.UplinkReport;
@@ -46,6 +48,7 @@ final class MessageCodec {
     private static final byte CHUNK_REFUSAL = 5;
     private static final byte FETCH_REQUEST = 6;
     private static final byte RECORDS_RESPONSE = 7;
+    private static final byte EARLY_RESPONSE = 8;
     private static final byte HEALTH_REQUEST_EXTENSION = 1;
     private static final byte HEALTH_REPORT_EXTENSION = 2;
     private static final byte LOSS_PROBE_EXTENSION = 3;
@@ -62,24 +65,25 @@ final class MessageCodec {
     /** That of the previous release, whose chunk requests end before this field, and which ignores it. */
     private static final int UNANNOUNCED_FORMAT_VERSION = 4;
     /** An upper bound of the type byte and the fixed-size fields of any message. */
-    private static final int MAX_FIXED_BYTES = 40;
+    private static final int MAX_FIXED_BYTES = 56;
 
     private MessageCodec() {}
 
     static ByteBuffer encodeMessage(MessageHeader header, GroupMessage message) {
-        // The two frequent messages precede the pattern switch, which is slow without the C2 compiler.
+        // The frequent messages precede the pattern switch, which is slow without the C2 compiler.
         if (message instanceof Request request && request.data() instanceof FetchRequestData fetch) {
             ByteBuffer output =
                     header.encode(MAX_FIXED_BYTES).put(FETCH_REQUEST).putInt(request.correlationId());
-            return FetchMessages.writeRequest(fetch, output).flip();
+            FetchMessages.writeRequest(fetch, output);
+            StreamState stream = request.stream();
+            return (stream == null ? output : output.putInt(stream.id()).putLong(stream.echoTimeMs())).flip();
         }
         if (message instanceof Response response && FetchMessages.isRecordsResponse(response.data())) {
-            int bodyBytes =
-                    MAX_FIXED_BYTES + FetchMessages.getRecords(response.data()).sizeInBytes();
-            ByteBuffer output = header.encode(bodyBytes).put(RECORDS_RESPONSE).putInt(response.correlationId());
-            return FetchMessages.writeRecordsResponse(response.data(), output).flip();
+            return encodeRecords(header, RECORDS_RESPONSE, response.correlationId(), response.data())
+                    .flip();
         }
         ByteBuffer output = switch (message) {
+            case EarlyResponse response -> encodeRecords(header, EARLY_RESPONSE, response.streamId(), response.data());
             case Heartbeat heartbeat -> header.encode(MAX_FIXED_BYTES).put(HEARTBEAT);
             case HealthRequest request ->
                 encodeExtension(header, HEALTH_REQUEST_EXTENSION, request.neighbours())
@@ -181,10 +185,21 @@ final class MessageCodec {
                         input.get() != 0,
                         UnsafeByteOperations.unsafeWrap(input));
             case CHUNK_REFUSAL -> new ChunkRefusal(input.getLong());
-            case FETCH_REQUEST -> new Request(input.getInt(), FetchMessages.readRequest(input));
+            case FETCH_REQUEST ->
+                new Request(
+                        input.getInt(),
+                        FetchMessages.readRequest(input),
+                        input.hasRemaining() ? new StreamState(input.getInt(), input.getLong()) : null);
+            case EARLY_RESPONSE -> new EarlyResponse(input.getInt(), FetchMessages.readRecordsResponse(input));
             case RECORDS_RESPONSE -> new Response(input.getInt(), FetchMessages.readRecordsResponse(input));
             default -> throw new IllegalArgumentException("unknown message type=" + type);
         };
+    }
+
+    private static ByteBuffer encodeRecords(MessageHeader header, byte type, int id, ApiMessage response) {
+        int bodyBytes = MAX_FIXED_BYTES + FetchMessages.getRecords(response).sizeInBytes();
+        return FetchMessages.writeRecordsResponse(
+                response, header.encode(bodyBytes).put(type).putInt(id));
     }
 
     private static ByteBuffer encodeExtension(MessageHeader header, byte extension, BitSet neighbours) {

@@ -5,6 +5,7 @@ import io.bwbroker.raft.replica.GroupMessage.ChunkRequest;
 import io.bwbroker.raft.replica.GroupMessage.ChunkResponse;
 import io.bwbroker.raft.replica.GroupMessage.ClockReport;
 import io.bwbroker.raft.replica.GroupMessage.CommitReport;
+import io.bwbroker.raft.replica.GroupMessage.EarlyResponse;
 import io.bwbroker.raft.replica.GroupMessage.FirstLiveTerm;
 import io.bwbroker.raft.replica.GroupMessage.HealthReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
@@ -46,6 +47,7 @@ record MessageRouter(
         LossCounters lossCounters,
         TermHistory termHistory,
         FetchScheduler fetches,
+        FetchStream fetchStream,
         ResyncBarriers barriers,
         ApplyScheduler applyScheduler,
         EntryProposer proposer,
@@ -94,6 +96,10 @@ record MessageRouter(
             handleRequest(senderIndex, request, senderDiskLost ? DiskState.LOST : header.diskState());
         } else if (message instanceof Response response) {
             handleResponse(senderIndex, header, response);
+        } else if (message instanceof EarlyResponse response) {
+            applyScheduler.addReceivedBytes(
+                    FetchMessages.getRecords(response.data()).sizeInBytes());
+            fetchStream.addEarlyResponse(senderIndex, response);
         } else {
             handleMaintenanceMessage(senderIndex, header, message);
         }
@@ -259,6 +265,8 @@ record MessageRouter(
                 divergence.recordAgreement();
             }
             applyScheduler.addReceivedBytes(FetchMessages.getRecords(data).sizeInBytes());
+            fetchStream.handleResponse(senderIndex, response.correlationId(), (FetchResponseData) data);
+            return;
         }
         if (data instanceof VoteResponseData) {
             unanimousElection.handleVoteResponse(

@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * The pacing rule: how long a leader collects records before it proposes them as one entry, and how often it reads
  * its sockets meanwhile. An entry and a wake-up each cost processor time however little they carry, so both intervals
- * grow with the load that other processes put on the machine. Slow disks and distant members need no rule: with one entry in flight, a
+ * grow with the load that other processes put on the machine. Slow disks need no rule: with a limit on the entries in flight, a
  * long round already makes the next entry larger. See journal/decisions/pressure-pacing.md.
  */
 final class Pacer {
@@ -22,7 +22,23 @@ final class Pacer {
     /** The time that all rounds of a request may spend collecting records, in entry delays. See journal/decisions/request-deadlines.md. */
     private static final double BUDGET_FACTOR = 5.0 / 3;
 
+    /** Below this round-trip time, waiting for the entry in flight costs less than a further entry does. */
+    static final int MIN_PIPELINING_ROUND_TRIP_MS = 4;
+
+    /** A record waits for at most this fraction of a round trip. See journal/decisions/entries-in-flight.md. */
+    private static final int MAX_ENTRIES_PER_ROUND_TRIP = 8;
+
     private Pacer() {}
+
+    /** Returns the least time between two entries that are in flight together, which spreads them over the round trip. */
+    static int computeEntrySpacingMs(int roundTripMs) {
+        return Math.max(MIN_PIPELINING_ROUND_TRIP_MS / 2, Math.ceilDiv(roundTripMs, MAX_ENTRIES_PER_ROUND_TRIP));
+    }
+
+    /** Returns how many entries are on their way to a follower, or back, besides those that are being synced. */
+    static int computeTransitEntryCount(int roundTripMs) {
+        return Math.ceilDiv(roundTripMs, computeEntrySpacingMs(roundTripMs));
+    }
 
     /**
      * Returns a tenth of the part of {@code entryDelayMs} above {@link #SATURATION}. A setup waits for two entries in

@@ -36,6 +36,7 @@ public final class RaftReplica implements Replica {
     private final ApplyScheduler applyScheduler;
     private final EntryProposer proposer;
     private final FetchScheduler fetches;
+    private final FetchStream fetchStream;
     private final ElectionCoordinator elections;
     private final UnanimousElection unanimousElection;
     private final LeadershipTransfer transfer;
@@ -75,13 +76,14 @@ public final class RaftReplica implements Replica {
         quorum = engine.getQuorum();
         links = new MemberLinks(environment, options, clock);
         applyScheduler = new ApplyScheduler(options, clock, applier);
-        proposer = new EntryProposer(environment, options, clock, log, engine, applier, stateMachine);
         TermHistory termHistory = new TermHistory(metadata, log);
         transfer = new LeadershipTransfer(clock, log, engine, applier, guard);
         uplinkMonitor = new UplinkMonitor(environment, clock, log, engine, links, transfer);
         UplinkTester uplinkTester = new UplinkTester(environment, clock, engine, links);
         fetches = new FetchScheduler(
                 environment, options, clock, log, engine, links, applier, termHistory, uplinkMonitor);
+        fetchStream = new FetchStream(log, engine, links);
+        proposer = new EntryProposer(environment, options, clock, log, engine, applier, fetches, stateMachine);
         divergence = new DivergenceGuard(metadata, log, applier);
         forks = new ForkDetector(environment, log, applier, termHistory);
         LossCounters lossCounters = new LossCounters(environment, clock, links);
@@ -91,6 +93,7 @@ public final class RaftReplica implements Replica {
                 new HealthReporter(environment, clock, log, quorum, links, lossCounters, uplinkMonitor);
         elections = new ElectionCoordinator(
                 environment,
+                options,
                 clock,
                 log,
                 engine,
@@ -137,6 +140,7 @@ public final class RaftReplica implements Replica {
                 lossCounters,
                 termHistory,
                 fetches,
+                fetchStream,
                 barriers,
                 applyScheduler,
                 proposer,
@@ -209,9 +213,11 @@ public final class RaftReplica implements Replica {
     }
 
     private long pollComponents() {
-        clock.beginPoll(quorum.isFollower() || quorum.isLeader());
+        boolean leaderKnown = quorum.isFollower() || quorum.isLeader();
+        clock.beginPoll(leaderKnown, leaderKnown ? 1 : elections.computeTimeoutFactor());
         long durableEndOffset = log.getDurableEndOffset();
         links.dispatchEvents();
+        fetchStream.submitEarlyResponses();
         unanimousElection.resignIfUnverified();
         sendRequests();
         long delayMs = elections.poll();
@@ -277,7 +283,11 @@ public final class RaftReplica implements Replica {
             } else if (!links.isReceiving(memberIndex) || !channel.repeatsSentFetch(request)) {
                 // The library repeats a fetch after its request timeout, even if the response is arriving.
                 channel.markSent(request);
-                links.sendMessage(memberIndex, new Request(request.correlationId(), request.data()));
+                links.sendMessage(
+                        memberIndex,
+                        request.data() instanceof FetchRequestData
+                                ? fetchStream.createRequest(request)
+                                : new Request(request.correlationId(), request.data()));
             }
         }
     }

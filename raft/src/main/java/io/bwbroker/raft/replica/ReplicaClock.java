@@ -49,8 +49,8 @@ final class ReplicaClock implements Time {
         this.startNanos = monotonicNanos.getAsLong() - START_MS * NANOS_PER_MS;
     }
 
-    /** Timeouts are extended only if {@code leaderKnown}, so that a lag does not prolong an election. */
-    void beginPoll(boolean leaderKnown) {
+    /** A lag extends the timeouts only if {@code leaderKnown}, so that it does not prolong an election. Otherwise {@code electionFactor} does. */
+    void beginPoll(boolean leaderKnown, double electionFactor) {
         long advanceMs = readElapsedMs() - elapsedMs;
         elapsedMs += advanceMs;
         double decay = LAG_DECAY_MS / (LAG_DECAY_MS + advanceMs);
@@ -59,7 +59,7 @@ final class ReplicaClock implements Time {
         addLag(pollDurationMs);
         addLag(advanceMs - Math.max(requestedDelayMs, pollDurationMs));
         double lagMs = localLagMs > peerLagMs ? localLagMs : peerLagMs;
-        timeoutFactor = leaderKnown && lagMs > LAG_UNIT_MS ? Math.min(lagMs / LAG_UNIT_MS, MAX_TIMEOUT_FACTOR) : 1;
+        timeoutFactor = Math.clamp(leaderKnown ? lagMs / LAG_UNIT_MS : electionFactor, 1, MAX_TIMEOUT_FACTOR);
         // A long poll, such as one with a slow sync, is a pause too: its requests were sent only at its end.
         long waitedMs = pollDurationMs > PAUSE_THRESHOLD_MS ? advanceMs - pollDurationMs + 1 : advanceMs;
         boolean paused = waitedMs > requestedDelayMs + PAUSE_THRESHOLD_MS;

@@ -39,6 +39,10 @@ final class RequestChannel implements NetworkChannel {
         return unsentRequests.isEmpty() ? null : unsentRequests.removeFirst();
     }
 
+    void removeUnsentRequest(RaftRequest.Outbound request) {
+        unsentRequests.remove(request);
+    }
+
     RaftRequest.@Nullable Outbound getPendingRequest(int memberIndex) {
         PendingRequest pending = pendingByMember.get(memberIndex);
         return pending == null ? null : pending.request;

@@ -42,6 +42,20 @@ final class GroupFixture {
         return startGroup(memberCount, seed, ReplicaOptions.DEFAULT);
     }
 
+    /** Returns a group that has formed with {@code roundTripMs} between all members. */
+    static GroupFixture startDistantGroup(int memberCount, long seed, long roundTripMs) {
+        GroupFixture fixture = new GroupFixture(memberCount, seed, ReplicaOptions.DEFAULT);
+        fixture.group.setRoundTripMs(roundTripMs);
+        fixture.group.startAll();
+        fixture.awaitConvergence();
+        return fixture;
+    }
+
+    /** Runs until the leader has forgotten the shorter round trips before a call of {@code setRoundTripMs}. */
+    void awaitRoundTripMeasurement() {
+        scheduler.runFor(11_000);
+    }
+
     static ReplicaOptions createOptions(Object... namesAndValues) {
         Properties properties = new Properties();
         for (int index = 0; index < namesAndValues.length; index += 2) {

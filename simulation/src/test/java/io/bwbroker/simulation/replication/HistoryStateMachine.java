@@ -72,6 +72,11 @@ final class HistoryStateMachine implements StateMachine {
         return appliedCount;
     }
 
+    /** Returns the applied count at which the next proposed entry will have been applied. Requires leadership. */
+    int getNextEntryNumber() {
+        return appliedCount + proposedValues.size() + 1;
+    }
+
     int getRestoreCount() {
         return restoreCount;
     }

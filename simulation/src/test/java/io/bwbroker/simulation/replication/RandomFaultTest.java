@@ -35,6 +35,15 @@ class RandomFaultTest {
         new Run(seed, true).execute();
     }
 
+    /** Several entries are in flight, and each pair of members has its own distance. */
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("getSeeds")
+    void distantMembersAgreeAndRecover(long seed) {
+        Run run = new Run(seed, true);
+        run.separateMembers();
+        run.execute();
+    }
+
     /** Reverts one machine in the middle of the faults, which the other members may be unable to notice. */
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("getSeeds")
@@ -84,6 +93,15 @@ class RandomFaultTest {
             fixture = GroupFixture.startGroup(memberCount, seed, options);
             group = fixture.group;
             backups = IntStream.range(0, memberCount).mapToObj(group::copyDisk).toArray(SimulatedDisk[]::new);
+        }
+
+        void separateMembers() {
+            long stepMs = 5 + random.nextInt(30);
+            for (int step = 1; step <= 3; step++) {
+                int remainder = step - 1;
+                group.setRoundTripMs(step * stepMs, (fromIndex, toIndex) -> (fromIndex + toIndex) % 3 == remainder);
+            }
+            fixture.awaitRoundTripMeasurement();
         }
 
         /** Returns a trace of the run. */
