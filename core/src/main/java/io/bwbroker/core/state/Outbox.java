@@ -47,7 +47,7 @@ public final class Outbox {
         private boolean repeated;
 
         private boolean repeatedAfterDrain;
-        private boolean timedOut;
+        private boolean outsideWindow;
         private boolean stalled;
 
         /** Sends or repeats the signal. It may end the entry. */
@@ -120,8 +120,11 @@ public final class Outbox {
             }
         }
 
-        /** Reports an answer that asks for a repetition. The entry is then no evidence that its path is silent. */
+        /** Reports an answer that asks for a repetition. The entry then leaves the window of its sweep, and is no evidence that its path is silent. */
         public final void markDeferred() {
+            if (outbox != null) {
+                leaveWindow(this);
+            }
             if (outbox != null && path != null) {
                 OverduePath overduePath = path;
                 removeFromPath(this);
@@ -345,11 +348,15 @@ public final class Outbox {
             path.silenceStartMs = scheduler.getMonotonicMs();
         }
         entry.path = path;
-        if (entry.tracker != null && !entry.timedOut) {
+        leaveWindow(entry);
+        return path;
+    }
+
+    private static void leaveWindow(Entry entry) {
+        if (entry.tracker != null && !entry.outsideWindow) {
             entry.tracker.countEntries(0, -1);
         }
-        entry.timedOut = true;
-        return path;
+        entry.outsideWindow = true;
     }
 
     private static void removeFromPath(Entry entry) {
@@ -388,7 +395,7 @@ public final class Outbox {
         unlinkEntry(entry);
         removeFromPath(entry);
         if (entry.tracker != null) {
-            entry.tracker.countEntries(-1, entry.timedOut ? 0 : -1);
+            entry.tracker.countEntries(-1, entry.outsideWindow ? 0 : -1);
         }
     }
 

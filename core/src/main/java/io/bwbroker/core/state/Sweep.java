@@ -7,7 +7,9 @@ import io.bwbroker.core.model.ledger.Page;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class Sweep<T> {
     public static final int PAGE_SIZE = 128;
 
-    private static final int WINDOW_SIZE = 3 * PAGE_SIZE;
+    static final int WINDOW_SIZE = 3 * PAGE_SIZE;
 
     /** Runs off the state thread, so it may capture only immutable values. The empty cursor starts a pass. */
     @Immutable
@@ -32,6 +34,8 @@ public final class Sweep<T> {
     private final Consumer<T> visitor;
     private final List<Runnable> idleActions = new ArrayList<>();
     private Runnable completionListener = () -> {};
+    private @Nullable SweepQueue queue;
+    private LongSupplier priority = () -> 0;
 
     /** Null between passes. */
     private @Nullable PageReader<T> pageReader;
@@ -39,7 +43,7 @@ public final class Sweep<T> {
     private @Nullable ByteString cursor;
 
     private int entryCount;
-    /** The entries that have not timed out. */
+    /** The entries that have neither timed out nor been deferred. */
     private int windowCount;
 
     private boolean reading;
@@ -60,6 +64,12 @@ public final class Sweep<T> {
     /** {@code listener} runs when a pass has ended and every entry that it has caused is answered. */
     public void setCompletionListener(Runnable listener) {
         completionListener = listener;
+    }
+
+    /** Reads each page in its turn in {@code newQueue}. Call it before the first pass. */
+    public void joinQueue(SweepQueue newQueue, LongSupplier newPriority) {
+        queue = newQueue;
+        priority = newPriority;
     }
 
     /** Starts a pass, which sees every record appended so far. If one is running, the new one follows it. */
@@ -104,22 +114,43 @@ public final class Sweep<T> {
     void countEntries(int entryChange, int windowChange) {
         entryCount += entryChange;
         windowCount += windowChange;
+        if (queue != null) {
+            queue.addWindowCount(windowChange);
+        }
         if (entryChange <= 0) {
             reader.scheduler().enqueue(this::advance);
         }
     }
 
+    long getPriority() {
+        return priority.getAsLong();
+    }
+
+    boolean isAtFirstPage() {
+        return ByteString.EMPTY.equals(cursor);
+    }
+
+    boolean canReadPage() {
+        return !reading && pageReader != null && cursor != null && windowCount < WINDOW_SIZE;
+    }
+
+    /** Requires {@link #canReadPage}. */
+    void readPage() {
+        PageReader<T> pass = Objects.requireNonNull(pageReader);
+        ByteString from = Objects.requireNonNull(cursor);
+        reading = true;
+        reader.readHistory(history -> pass.readPage(history, from), this::visitPage);
+    }
+
     private void advance() {
-        PageReader<T> pass = pageReader;
-        ByteString from = cursor;
-        if (reading) {
-            return;
-        }
-        if (pass != null && from != null && windowCount < WINDOW_SIZE) {
-            reading = true;
-            reader.readHistory(history -> pass.readPage(history, from), this::visitPage);
-        } else if (from == null && windowCount == 0) {
-            finishPass();
+        if (!canReadPage()) {
+            if (!reading && cursor == null && windowCount == 0) {
+                finishPass();
+            }
+        } else if (queue == null) {
+            readPage();
+        } else {
+            queue.requestPage(this);
         }
     }
 
@@ -144,6 +175,9 @@ public final class Sweep<T> {
             return;
         }
         reading = false;
+        if (queue != null) {
+            queue.finishPage(this);
+        }
         cursor = cancelled ? null : nextCursor;
         advance();
     }

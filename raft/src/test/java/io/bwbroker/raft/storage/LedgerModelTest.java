@@ -2,15 +2,19 @@ package io.bwbroker.raft.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import io.bwbroker.core.model.codec.AttemptKey;
 import io.bwbroker.core.model.codec.DecodedAttempt;
+import io.bwbroker.core.model.codec.Load;
 import io.bwbroker.core.model.codec.LoggedCommit;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.Ledger;
 import io.bwbroker.core.model.ledger.LedgerChange;
+import io.bwbroker.core.model.ledger.LinkQuery;
 import io.bwbroker.core.model.ledger.Page;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
@@ -21,20 +25,28 @@ import io.bwbroker.proto.CommitRecord;
 import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.LedgerCheckpoint;
 import io.bwbroker.proto.LedgerEntry;
+import io.bwbroker.proto.LinkBucket;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.StateHeader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares what is derived from the ledger with plain lists, on a store that format version 2 has begun and that restarts. */
 class LedgerModelTest {
@@ -60,12 +72,17 @@ class LedgerModelTest {
         writeLegacyRows(store);
         checkHistory(store);
         Ledger ledger = openLedger(store);
+        checkLinkIndex(store);
         for (int offset = 1; decisions.size() < HOLD_COUNT; offset++) {
             for (int count = random.nextInt(40); count > 0; count--) {
                 applyRandomChange(ledger, store);
             }
             ledger.finishEntry();
             store.markApplied(new LogPosition(offset, 1));
+            if (offset == 141) {
+                removeLinkIndex(store);
+                store.markApplied(new LogPosition(offset, 1));
+            }
             if (offset % 70 == 1) {
                 store.close();
                 store = RocksStore.open(directory, stateThread);
@@ -74,9 +91,88 @@ class LedgerModelTest {
             if (offset % 100 == 1) {
                 checkHistory(store);
                 checkLookups(ledger, store);
+                checkLinkIndex(store);
             }
         }
         store.close();
+    }
+
+    /** One scan of the index selects 8,192 allocations. */
+    @ParameterizedTest
+    @ValueSource(ints = {8192, 20_000})
+    void linkIndexListsSeveralBatchesByStart(int allocationCount) {
+        try (RocksStore store = RocksStore.open(directory, stateThread)) {
+            Ledger ledger = openLedger(store);
+            while (liveHolds.size() < allocationCount) {
+                Hold hold = createHold();
+                ledger.applyChange(new LedgerChange.Held(LoggedHold.fromMessage(hold)));
+                commitHold(ledger, hold);
+            }
+            ledger.finishEntry();
+            checkLinkIndex(store);
+        }
+    }
+
+    /** Leaves the store as format versions 3 and 4 have it. */
+    private static void removeLinkIndex(RocksStore store) {
+        for (String linkId : List.of("a", "aa", "b")) {
+            List<ByteString> keys = new ArrayList<>(List.of(StoreKeys.createLinkBucketKey(linkId, Long.MAX_VALUE, 0)));
+            store.scan(
+                    StoreKeys.createLinkBucketKey(linkId, 0, 0),
+                    keys.getFirst(),
+                    LinkBucket.parser(),
+                    bucket -> keys.add(createKey(linkId, bucket)));
+            keys.forEach(store::delete);
+        }
+        ByteString key = Table.LEDGER_CHECKPOINT.getFirstKey();
+        LedgerCheckpoint checkpoint = Objects.requireNonNull(store.get(key, LedgerCheckpoint.parser()));
+        store.put(key, checkpoint.toBuilder().clearLinksIndexed().build());
+    }
+
+    private static ByteString createKey(String linkId, LinkBucket bucket) {
+        CodedInputStream input = bucket.getRows().newCodedInput();
+        long[] row = new long[4];
+        long maxEndS = 0;
+        try {
+            for (int index = 0; !input.isAtEnd(); index++) {
+                row[index % row.length] += input.readSInt64();
+                maxEndS = Math.max(maxEndS, row[3]);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return StoreKeys.createLinkBucketKey(linkId, maxEndS, row[1]);
+    }
+
+    private void checkLinkIndex(RocksStore store) {
+        long middleS = decisions.size() / 2;
+        for (LinkQuery query : List.of(
+                new LinkQuery(ImmutableSet.of("a", "aa", "b"), Long.MIN_VALUE, Long.MAX_VALUE, -1),
+                new LinkQuery(ImmutableSet.of("a"), Long.MIN_VALUE, middleS + 20, middleS),
+                new LinkQuery(ImmutableSet.of("b"), middleS / 2, middleS, middleS / 4),
+                new LinkQuery(ImmutableSet.of("unused"), Long.MIN_VALUE, Long.MAX_VALUE, 0))) {
+            List<Hold> expected = liveHolds.stream()
+                    .filter(hold -> query.matchesLoad(Load.fromAllocation(hold.getAllocation())))
+                    .sorted(Comparator.<Hold>comparingLong(
+                                    hold -> hold.getAllocation().getStartS())
+                            .thenComparingLong(hold -> hold.getDecision().getSeq()))
+                    .toList();
+            try (StoreSnapshot snapshot = store.openSnapshot()) {
+                assertThat(listPages(cursor -> new History(snapshot).listLinkHolds(cursor, query, 77)))
+                        .isEqualTo(expected);
+            }
+        }
+    }
+
+    private void commitHold(Ledger ledger, Hold hold) {
+        recordCommit(hold);
+        ByteString commitRecord = LoggedCommit.fromMessage(CommitRecord.newBuilder()
+                        .setHoldSeq(hold.getDecision().getSeq())
+                        .setTimeMs(9)
+                        .build())
+                .getRecord();
+        ledger.applyChange(
+                new LedgerChange.Committed(LoggedHold.fromMessage(hold), commitRecord, charges.size(), eventSeq, 5));
     }
 
     private Ledger openLedger(RocksStore store) {
@@ -111,7 +207,9 @@ class LedgerModelTest {
                 .setOffer(Offer.newBuilder().setPriceMicros(seq))
                 .setAllocation(Allocation.newBuilder()
                         .setReservationId(origin + "/jelvane/" + attempt.getRequestId())
+                        .setStartS(attempt.getEndS() * (seq % 7) / 7)
                         .setEndS(attempt.getEndS())
+                        .addAllLinks(seq % 3 == 0 ? List.of("aa") : seq % 3 == 1 ? List.of("a", "b") : List.of("b"))
                         .setIngress(seq % 2 == 0 ? "" : "link")
                         .setAttemptTerm(1)
                         .setAttemptSequence(attempt.getSequence()))
@@ -174,14 +272,7 @@ class LedgerModelTest {
         long seq = hold.getDecision().getSeq();
         long endS = hold.getAllocation().getEndS();
         if (action < 16) {
-            recordCommit(hold);
-            ByteString commitRecord = LoggedCommit.fromMessage(CommitRecord.newBuilder()
-                            .setHoldSeq(seq)
-                            .setTimeMs(9)
-                            .build())
-                    .getRecord();
-            ledger.applyChange(new LedgerChange.Committed(
-                    LoggedHold.fromMessage(hold), commitRecord, charges.size(), eventSeq, 5));
+            commitHold(ledger, hold);
         } else if (action == 16) {
             ledger.applyChange(new LedgerChange.Aborted(seq));
         } else {

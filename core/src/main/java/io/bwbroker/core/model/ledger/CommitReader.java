@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -99,13 +100,32 @@ final class CommitReader {
 
     @Nullable
     ByteString scanLiveHolds(ByteString cursor, long endsAfterS, Predicate<LoggedHold> visitor) {
+        scanLegacyHolds(cursor, endsAfterS, visitor);
+        return scanLedgerHolds(cursor, endsAfterS, visitor);
+    }
+
+    /** Visits a page of all unreleased allocations, each with the position of its hold, or -1 if that is a row. */
+    @Nullable
+    ByteString scanHoldPositions(ByteString cursor, ObjLongConsumer<LoggedHold> visitor) {
+        scanLegacyHolds(cursor, 0, hold -> {
+            visitor.accept(hold, -1);
+            return true;
+        });
+        return scanCharges(cursor, CommitReader::selectAll, row -> {
+            if (isLive(row, 0)) {
+                visitor.accept(readHold(row), row[Index.POSITION]);
+            }
+            return true;
+        });
+    }
+
+    private void scanLegacyHolds(ByteString cursor, long endsAfterS, Predicate<LoggedHold> visitor) {
         if (!isChargeCursor(cursor) && !scanLegacyAllocations(endsAfterS, _ -> false)) {
             scanAttemptRecordRows(
                     cursor,
                     attemptRecord -> !hasLegacyAllocation(attemptRecord.getHold(), endsAfterS)
                             || visitor.test(LoggedHold.fromMessage(attemptRecord.getHold())));
         }
-        return scanLedgerHolds(cursor, endsAfterS, visitor);
     }
 
     /** As {@link #scanLiveHolds}, without the allocations of older format versions. */

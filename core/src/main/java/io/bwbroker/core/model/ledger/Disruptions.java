@@ -30,6 +30,9 @@ public final class Disruptions {
     /** Every domain credits the time of an outage, so one carrier may not date it back further than this. */
     public static final long MAX_BACKDATING_S = 86_400;
 
+    /** A reservation that starts within this time is announced and rerouted with the running ones. */
+    public static final long IMMINENT_DURATION_S = 60;
+
     private Disruptions() {}
 
     public static boolean isTermination(Disruption disruption) {

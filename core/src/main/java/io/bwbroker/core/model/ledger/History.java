@@ -127,6 +127,11 @@ public record History(KeyValueView view) {
                 holds, new CommitReader(view).scanLiveHolds(cursor, endsAfterS, hold -> visitor.test(hold.toHold())));
     }
 
+    /** Returns the next holds of committed, unreleased allocations that match {@code query}, in the order of their start. */
+    public Page<Hold> listLinkHolds(ByteString cursor, LinkQuery query, int maxCount) {
+        return new LinkIndexReader(view, query).readPage(cursor, maxCount);
+    }
+
     /** Returns the holds of the committed, unreleased allocations of {@code reservationId} that end after {@code endsAfterS}. */
     public List<Hold> findLiveHolds(String reservationId, long endsAfterS) {
         return new CommitReader(view).findLiveHolds(reservationId, endsAfterS);

@@ -25,7 +25,9 @@ enum Index {
     /** Seq, position of a hold or decision record. */
     DECISIONS(Table.DECISION_INDEX, 2),
     /** The events of one feed: seq, position, type, time. The frame is a hold record for {@code ALLOCATED}, and else an event. */
-    EVENTS(Table.EVENT_INDEX, 4);
+    EVENTS(Table.EVENT_INDEX, 4),
+    /** The allocations of one link: hold seq, hold position, start time, end time. {@link LinkIndexWriter} forms its buckets. */
+    LINKS(Table.LINK_INDEX, 4);
 
     // The columns.
     static final int SEQ = 0;
@@ -35,6 +37,8 @@ enum Index {
     static final int END_S = 4;
     static final int EVENT_TYPE = 2;
     static final int EVENT_TIME_MS = 3;
+    static final int LINK_START_S = 2;
+    static final int LINK_END_S = 3;
 
     static final int BUCKET_SIZE = 512;
 

@@ -37,6 +37,7 @@ public final class Ledger {
     private final BlockWriter blocks;
     private final BlockReader closedBlocks;
     private final BucketCache buckets;
+    private final LinkIndexWriter linkIndex;
     private final Long2LongHashMap holdPositionsBySeq = new Long2LongHashMap(/* missingValue= */ -1);
     private final Runnable checkpointWriter = this::writeCheckpoint;
     private final long firstDecisionSeq;
@@ -57,6 +58,7 @@ public final class Ledger {
         blocks = new BlockWriter(store);
         closedBlocks = new BlockReader(store);
         buckets = new BucketCache(store);
+        linkIndex = new LinkIndexWriter(store);
         LedgerCheckpoint checkpoint = store.get(Table.LEDGER_CHECKPOINT.getFirstKey(), LedgerCheckpoint.parser());
         firstDecisionSeq = checkpoint == null ? header.getDecisionCount() + 1 : checkpoint.getFirstDecisionSeq();
         if (checkpoint != null) {
@@ -74,6 +76,11 @@ public final class Ledger {
             while (borderHashes.getSize() < reservationHashes.getSize()) {
                 borderHashes.appendInt(BorderIndex.UNKNOWN_BORDERS);
             }
+        }
+        if (header.getChargeCount() > 0 && (checkpoint == null || !checkpoint.getLinksIndexed())) {
+            linkIndex.addStoredAllocations(blocks);
+            changed = true;
+            writeCheckpoint();
         }
     }
 
@@ -209,6 +216,7 @@ public final class Ledger {
             buckets.addRow(bucket, attempt.getSequence(), holdPosition, commitPosition);
         }
         addToSummary(commit);
+        linkIndex.addAllocation(commit.hold(), holdPosition);
     }
 
     private void addRow(Index index, String name, long... row) {
@@ -258,11 +266,14 @@ public final class Ledger {
         if (changed) {
             changed = false;
             buckets.writeChanges();
+            linkIndex.writeChanges();
             writeSummary();
             store.put(Table.OPEN_BLOCK.getFirstKey(), blocks.getOpenBlock());
             LongStream.Builder positions = LongStream.builder();
             holdPositionsBySeq.forEachLong((_, position) -> positions.add(position));
-            LedgerCheckpoint.Builder checkpoint = LedgerCheckpoint.newBuilder().setFirstDecisionSeq(firstDecisionSeq);
+            LedgerCheckpoint.Builder checkpoint = LedgerCheckpoint.newBuilder()
+                    .setFirstDecisionSeq(firstDecisionSeq)
+                    .setLinksIndexed(true);
             positions.build().sorted().forEach(checkpoint::addHoldPositions);
             store.put(Table.LEDGER_CHECKPOINT.getFirstKey(), checkpoint.build());
         }

@@ -61,6 +61,8 @@ public final class StoreKeys {
         GROUP('j'),
         /** {@code EventCursor} by customer. */
         EVENT_CURSOR('k'),
+        /** {@code LinkBucket} by link, latest end time and last position. A link's open bucket has the greatest time. */
+        LINK_INDEX('l'),
         /** One {@code StateHeader}. */
         HEADER('m'),
         /** {@code Event} of the operators, by seq. */
@@ -218,6 +220,15 @@ public final class StoreKeys {
                 .put((byte) 0);
         suffix.copyTo(key);
         return UnsafeByteOperations.unsafeWrap(key.array());
+    }
+
+    /** Neither number may be negative. */
+    public static ByteString createLinkBucketKey(String linkId, long maxEndS, long lastPosition) {
+        byte[] suffix = ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(maxEndS)
+                .putLong(lastPosition)
+                .array();
+        return createNeighbourKey(Table.LINK_INDEX, linkId, UnsafeByteOperations.unsafeWrap(suffix));
     }
 
     public static ByteString createLastDepositKey(String neighbourId) {

@@ -2,8 +2,8 @@ package io.bwbroker.node.http.listing;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.ledger.LinkQuery;
 import io.bwbroker.core.model.ledger.Page;
 import io.bwbroker.node.documents.DisruptionDocuments;
 import io.bwbroker.node.documents.RecordDocuments;
@@ -11,6 +11,7 @@ import io.bwbroker.node.json.Json;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Outage;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** Writes an outage with the allocations that it affects. */
@@ -33,11 +34,7 @@ public final class OutageListing implements ChunkSource {
             DisruptionDocuments.writeOutage(json, outage);
             json.writeArrayFieldStart("affected");
         }
-        Page<Hold> page = history.listLiveHolds(
-                cursor,
-                outage.getStartS(),
-                hold -> Disruptions.isAffected(hold.getAllocation(), outage),
-                MAX_COUNT_PER_CHUNK);
+        Page<Hold> page = history.listLinkHolds(cursor, LinkQuery.fromOutages(List.of(outage)), MAX_COUNT_PER_CHUNK);
         for (Hold hold : page.rows()) {
             Json.writeObject(json, hold.getAllocation(), RecordDocuments::writeAllocation);
         }

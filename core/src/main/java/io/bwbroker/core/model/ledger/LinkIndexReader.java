@@ -1,0 +1,106 @@
+package io.bwbroker.core.model.ledger;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
+import com.google.protobuf.UnsafeByteOperations;
+import io.bwbroker.core.model.codec.RecordCodec;
+import io.bwbroker.core.model.store.KeyValueView;
+import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.LinkBucket;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists the unreleased allocations that match {@code query} by their start, on any thread. The buckets of {@link LinkIndexWriter} are in
+ * no such order, so one scan of them selects a batch of the next matches, and the cursor carries that from page to page.
+ *
+ * <p>A cursor is the last visited match, the rest of its batch, and a byte that is 1 if a further batch follows.
+ */
+record LinkIndexReader(KeyValueView view, LinkQuery query) {
+    private static final int BATCH_SIZE = 8192;
+
+    private record Match(long startS, long holdSeq, long position) implements Comparable<Match> {
+        static final int BYTES = 3 * Long.BYTES;
+        static final Match LEAST = new Match(Long.MIN_VALUE, 0, 0);
+
+        static Match decode(ByteBuffer cursor) {
+            return new Match(cursor.getLong(), cursor.getLong(), cursor.getLong());
+        }
+
+        void encode(ByteBuffer cursor) {
+            cursor.putLong(startS).putLong(holdSeq).putLong(position);
+        }
+
+        @Override
+        public int compareTo(Match other) {
+            return startS != other.startS ? Long.compare(startS, other.startS) : Long.compare(holdSeq, other.holdSeq);
+        }
+    }
+
+    Page<Hold> readPage(ByteString cursor, int maxCount) {
+        ByteString batch = cursor.size() > Match.BYTES + 1
+                ? cursor
+                : selectBatch(cursor.isEmpty() ? Match.LEAST : Match.decode(cursor.asReadOnlyByteBuffer()));
+        ByteBuffer matches = batch.substring(Match.BYTES).asReadOnlyByteBuffer();
+        BlockReader blocks = new BlockReader(view);
+        List<Hold> holds = new ArrayList<>();
+        while (matches.remaining() > 1 && holds.size() < maxCount) {
+            Match match = Match.decode(matches);
+            if (view.get(Table.FREED_ALLOCATION.createKey(match.holdSeq), Int64Value.parser()) == null) {
+                holds.add(RecordCodec.decodeHoldRecord(blocks.readFrame(match.position))
+                        .toHold());
+            }
+        }
+        return new Page<>(holds, createNextCursor(batch, matches.remaining()));
+    }
+
+    private static @Nullable ByteString createNextCursor(ByteString batch, int remainingBytes) {
+        return remainingBytes == 1 && batch.byteAt(batch.size() - 1) == 0
+                ? null
+                : batch.substring(batch.size() - remainingBytes - Match.BYTES);
+    }
+
+    /** Returns a cursor with the least matches after {@code last}. */
+    private ByteString selectBatch(Match last) {
+        NavigableSet<Match> matches = new TreeSet<>();
+        for (String linkId : query.linkIds()) {
+            view.scan(
+                    StoreKeys.createLinkBucketKey(linkId, Math.max(0, query.endsAfterS()), 0),
+                    StoreKeys.createLinkBucketKey(linkId, Long.MAX_VALUE, 1),
+                    LinkBucket.parser(),
+                    bucket -> bucket.getMinStartS() >= query.startsBeforeS()
+                            || Index.LINKS.scanBucket(bucket.getRows(), row -> {
+                                addMatch(row, last, matches);
+                                return true;
+                            }));
+        }
+        return encodeCursor(last, matches);
+    }
+
+    private void addMatch(long[] row, Match last, NavigableSet<Match> matches) {
+        if (query.matchesInterval(row[Index.LINK_START_S], row[Index.LINK_END_S])) {
+            Match match = new Match(row[Index.LINK_START_S], row[Index.SEQ], row[Index.POSITION]);
+            if (match.compareTo(last) > 0
+                    && (matches.size() < BATCH_SIZE || match.compareTo(matches.last()) < 0)
+                    && matches.add(match)
+                    && matches.size() > BATCH_SIZE) {
+                matches.pollLast();
+            }
+        }
+    }
+
+    private static ByteString encodeCursor(Match last, Collection<Match> matches) {
+        ByteBuffer cursor = ByteBuffer.allocate((1 + matches.size()) * Match.BYTES + 1);
+        last.encode(cursor);
+        matches.forEach(match -> match.encode(cursor));
+        return UnsafeByteOperations.unsafeWrap(
+                cursor.put((byte) (matches.size() == BATCH_SIZE ? 1 : 0)).array());
+    }
+}
