@@ -76,6 +76,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Node {{ $labels.instance }} is above 80% of its limit on live reservations; give it more heap."
+      - alert: BwbrokerDiskFilling
+        expr: bwbroker_disk_free_bytes < 2 * bwbroker_disk_reserve_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.instance }} has less free disk space than twice its reserve."
+      - alert: BwbrokerDiskShedding
+        expr: max by (domain) (bwbroker_disk_shedding and bwbroker_is_leader == 1) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Domain {{ $labels.domain }} sheds new requests, because its disks are nearly full."
       - alert: BwbrokerCertificateExpiring
         expr: bwbroker_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -37,6 +37,12 @@ tests:
       - {series: 'bwbroker_max_live_reservations{domain="healthy"}', values: 1000x10}
       - {series: 'bwbroker_live_reservations{domain="full"}', values: 801x10}
       - {series: 'bwbroker_max_live_reservations{domain="full"}', values: 1000x10}
+      - {series: 'bwbroker_disk_free_bytes{domain="healthy", instance="h1"}', values: 2000x10}
+      - {series: 'bwbroker_disk_reserve_bytes{domain="healthy", instance="h1"}', values: 1000x10}
+      - {series: 'bwbroker_disk_shedding{domain="healthy", instance="h1"}', values: 0x10}
+      - {series: 'bwbroker_disk_free_bytes{domain="restored", instance="t1"}', values: 1999x10}
+      - {series: 'bwbroker_disk_reserve_bytes{domain="restored", instance="t1"}', values: 1000x10}
+      - {series: 'bwbroker_disk_shedding{domain="restored", instance="t1"}', values: 1x10}
     promql_expr_test:
       - expr: count by (alertname, domain) (ALERTS{alertstate="firing"})
         eval_time: 10m
@@ -54,4 +60,6 @@ tests:
           - {labels: '{alertname="BwbrokerNeighbourUnreachable", domain="isolated"}', value: 1}
           - {labels: '{alertname="BwbrokerNodeRecovering", domain="recovering"}', value: 1}
           - {labels: '{alertname="BwbrokerLiveReservationsNearLimit", domain="full"}', value: 1}
+          - {labels: '{alertname="BwbrokerDiskFilling", domain="restored"}', value: 1}
+          - {labels: '{alertname="BwbrokerDiskShedding", domain="restored"}', value: 1}
           - {labels: '{alertname="BwbrokerCertificateExpiring", domain="expiring"}', value: 1}

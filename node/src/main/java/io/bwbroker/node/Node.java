@@ -22,6 +22,7 @@ import io.bwbroker.raft.replica.ReplicaDirectory;
 import io.bwbroker.raft.replica.ReplicaEnvironment;
 import io.bwbroker.raft.replica.ReplicaOptions;
 import io.bwbroker.raft.replica.ReplicaStorage;
+import io.bwbroker.raft.storage.DiskMonitor;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ManualIoEventLoop;
 import java.io.IOException;
@@ -64,6 +65,7 @@ final class Node {
     private final NodeEnvironment environment;
     private final Broker broker;
     private final RaftReplica replica;
+    private final DiskMonitor diskMonitor;
     private final StateThreadWatchdog watchdog;
     private final ApiServer api;
     private final CountDownLatch closed = new CountDownLatch(1);
@@ -116,6 +118,11 @@ final class Node {
                 System::nanoTime,
                 Math.ceilDiv(replicaOptions.fetchTimeoutMs(), 5),
                 replica::sendKeepAlives);
+        diskMonitor = new DiskMonitor(
+                ReplicaDirectory.listGrowingDirectories(config.dataDir()),
+                storage.store(),
+                new NodeSettings(properties).readLong("diskReserveBytes", DiskMonitor.DEFAULT_RESERVE_BYTES));
+        diskMonitor.start(level -> executeOnStateThread(() -> replica.setLocalDiskSpace(level)));
         environment.setReplica(replica);
         peers.setNeighbourListener(broker);
         replica.addStatusListener(this::onStatusChanged);
@@ -129,6 +136,7 @@ final class Node {
                 storage.store(),
                 replica,
                 peers.getNeighbours(),
+                diskMonitor::getUsage,
                 ApiLimits.DEFAULT);
         environment.setConfigListener(api::onConfigChanged);
         // Off by default because G1 bounds its garbage without a full collection; turn it on with the serial collector.
@@ -235,6 +243,7 @@ final class Node {
         api.close();
         peers.close();
         eventLoop.runNow();
+        diskMonitor.close();
         replica.close();
         directory.close();
         try {

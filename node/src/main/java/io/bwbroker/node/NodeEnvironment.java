@@ -1,6 +1,7 @@
 package io.bwbroker.node;
 
 import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.DiskSpace;
 import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.node.peer.PeerNetwork;
 import io.bwbroker.proto.Admission;
@@ -110,6 +111,11 @@ final class NodeEnvironment implements BrokerEnvironment {
     @Override
     public int getPacingDelayMs() {
         return replica == null ? 0 : replica.getPacingDelayMs();
+    }
+
+    @Override
+    public DiskSpace getDiskSpace() {
+        return replica == null ? DiskSpace.SUFFICIENT : replica.getDiskSpace();
     }
 
     @Override

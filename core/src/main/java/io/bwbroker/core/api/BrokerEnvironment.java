@@ -39,6 +39,11 @@ public interface BrokerEnvironment {
         return 0;
     }
 
+    /** Returns the best level that a majority of the domain's nodes has. */
+    default DiskSpace getDiskSpace() {
+        return DiskSpace.SUFFICIENT;
+    }
+
     /** Returns the source of routing and backoff choices. */
     RandomGenerator getRandom();
 

@@ -49,6 +49,9 @@ public interface DomainView {
 
     int getMaxLiveReservations();
 
+    /** As {@link BrokerEnvironment#getDiskSpace}. */
+    DiskSpace getDiskSpace();
+
     /** Returns the neighbours, former ones too, whose border has a charge or credit that is billed at or after {@code timeS}. */
     Set<String> listNeighboursBilledSince(long timeS);
 }

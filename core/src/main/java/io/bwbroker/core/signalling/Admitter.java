@@ -7,6 +7,7 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.admission.Verdict;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.DiskSpace;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.calendar.SharedLoads;
 import io.bwbroker.core.model.codec.Load;
@@ -63,6 +64,15 @@ record Admitter(
     boolean isOverloaded(LocalAttempt local) {
         return log.isBacklogHalfFull()
                 && (log.isBacklogFull() || state.getHolds().exceedsEqualShare(local.getUpstreamDomain()));
+    }
+
+    /** Returns whether the disks have no space for {@code local}. The origin has shed its own calls before it recorded them. */
+    boolean lacksDiskSpace(LocalAttempt local) {
+        DiskSpace space = environment.getDiskSpace();
+        return space != DiskSpace.SUFFICIENT
+                && !local.isOrigin()
+                && (space == DiskSpace.CRITICAL
+                        || local.context().getReplacedAttempt().isEmpty());
     }
 
     HoldQuota getQuota(LocalAttempt local) {

@@ -209,6 +209,10 @@ final class HoldHandler {
 
     /** Returns false, having done nothing, if only holds are in the way. */
     private boolean tryToDecide(LocalAttempt local) {
+        if (admitter.lacksDiskSpace(local)) {
+            sender.sendDiskFull(local);
+            return true;
+        }
         if (admitter.isOverloaded(local) || !admitter.areRulesReady()) {
             sender.sendTransient(local, Signal.Type.OVERLOADED);
             return true;

@@ -154,6 +154,10 @@ final class ProbeHandler {
 
     /** Returns null if the probe ends here, having answered it. */
     private Verdict.@Nullable Admissible checkOwnAttemptRecord(LocalAttempt local, Signal.Type type) {
+        if (type == Signal.Type.PROBE && admitter.lacksDiskSpace(local)) {
+            sender.sendDiskFull(local);
+            return null;
+        }
         if (!admitter.areRulesReady()) {
             sender.sendTransient(local, Signal.Type.OVERLOADED);
             return null;

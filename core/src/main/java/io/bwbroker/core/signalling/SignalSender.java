@@ -102,6 +102,18 @@ final class SignalSender {
                         .build());
     }
 
+    /** Sends an {@code OVERLOADED} whose refusal names this domain, so that the origin tries other routes. Feature level 0 only repeats it. */
+    void sendDiskFull(LocalAttempt local) {
+        sendUpstream(
+                local,
+                createSignal(Signal.Type.OVERLOADED, local)
+                        .setTransient(true)
+                        .setMayWait(true)
+                        .setRefusal(local.createRefusal(
+                                Refusal.Reason.UNREACHABLE, local.getDomain() + " has too little disk space"))
+                        .build());
+    }
+
     void sendUpstream(LocalAttempt local, Signal signal) {
         sendUpstream(local, AttemptSignal.fromMessage(signal));
     }

@@ -76,7 +76,7 @@ public final class SignalValidator {
                         ? null
                         : "price_scopes or replacement_credit_micros is out of range";
             case REFUSED, PROBE_REFUSED, BLOCKED, UNREACHABLE -> findRefusalProblem(local, signal);
-            case QUEUED, BUSY -> signal.hasRefusal() ? findRefusalProblem(local, signal) : null;
+            case QUEUED, BUSY, OVERLOADED -> signal.hasRefusal() ? findRefusalProblem(local, signal) : null;
             case ABORTED -> signal.getDisruptionsCount() == 1 ? null : "it needs one disruption";
             case RELEASE ->
                 isValidTime(signal.getReleasedAtS())
@@ -168,7 +168,8 @@ public final class SignalValidator {
         Attempt attempt = local.attempt();
         boolean validReason = switch (refusal.getReason()) {
             case CAPACITY, POLICY, NO_ROUTE -> signal.getType() != Signal.Type.UNREACHABLE;
-            case UNREACHABLE -> signal.getType() == Signal.Type.UNREACHABLE;
+            case UNREACHABLE ->
+                signal.getType() == Signal.Type.UNREACHABLE || signal.getType() == Signal.Type.OVERLOADED;
             case TIMEOUT ->
                 Set.of(Signal.Type.REFUSED, Signal.Type.QUEUED, Signal.Type.BUSY)
                         .contains(signal.getType());

@@ -2,6 +2,7 @@ package io.bwbroker.core.state;
 
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.DiskSpace;
 import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.DomainView.CalendarStep;
 import io.bwbroker.core.api.DomainView.HoldStatus;
@@ -103,6 +104,11 @@ public record StateView(
     @Override
     public int getMaxLiveReservations() {
         return options.maxLiveReservations();
+    }
+
+    @Override
+    public DiskSpace getDiskSpace() {
+        return environment.getDiskSpace();
     }
 
     @Override

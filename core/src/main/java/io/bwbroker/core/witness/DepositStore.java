@@ -1,6 +1,7 @@
 package io.bwbroker.core.witness;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.api.DiskSpace;
 import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys;
@@ -113,7 +114,7 @@ public final class DepositStore {
 
     /** A batch that would leave a gap is not stored. The acknowledgement then tells the neighbour where to continue. */
     public void onBatch(String neighbourId, DepositBatch batch) {
-        if (log.isBacklogHalfFull() || rejectIfFull(neighbourId, batch.getChunksList())) {
+        if (mustShed(batch.getChunksList()) || rejectIfFull(neighbourId, batch.getChunksList())) {
             // The neighbour repeats the batch.
             return;
         }
@@ -140,7 +141,7 @@ public final class DepositStore {
 
     public void onBackfillBatch(String neighbourId, DepositBackfillBatch batch) {
         DepositChunk last = findChunk(neighbourId, getLastChunk(neighbourId).getId());
-        if (last == null || log.isBacklogHalfFull() || rejectIfFull(neighbourId, batch.getChunksList())) {
+        if (last == null || mustShed(batch.getChunksList()) || rejectIfFull(neighbourId, batch.getChunksList())) {
             return;
         }
         long droppedId = getWindow(neighbourId).getLastDropped().getId();
@@ -234,6 +235,11 @@ public final class DepositStore {
                 trim.getNeighbour(),
                 BorderMessage.newBuilder()
                         .setLastDroppedDeposit(trim.getWindow().getLastDropped()));
+    }
+
+    private boolean mustShed(List<DepositChunk> chunks) {
+        return log.isBacklogHalfFull()
+                || (!chunks.isEmpty() && channel.environment().getDiskSpace() != DiskSpace.SUFFICIENT);
     }
 
     private boolean rejectIfFull(String neighbourId, List<DepositChunk> chunks) {

@@ -24,6 +24,7 @@ import io.bwbroker.node.reconcile.ReconciliationRoutes;
 import io.bwbroker.node.routes.metrics.Scrape;
 import io.bwbroker.node.security.NodeIdentity;
 import io.bwbroker.raft.replica.Replica;
+import io.bwbroker.raft.storage.DiskUsage;
 import io.bwbroker.raft.storage.ReplicaStore;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -53,6 +54,7 @@ public final class ApiServer implements AutoCloseable {
             ReplicaStore store,
             Replica replica,
             Neighbours neighbours,
+            Supplier<DiskUsage> diskUsage,
             ApiLimits limits) {
         this.config = config;
         this.identity = identity;
@@ -64,7 +66,13 @@ public final class ApiServer implements AutoCloseable {
         ApiCounters counters = new ApiCounters();
         Listings listings = new Listings(store, stateLoop, worker, limits);
         Supplier<Scrape> scraper = () -> new Scrape(
-                identity, broker.getLocalView(), broker.findLocalWitnessReport(), replica, neighbours, counters);
+                identity,
+                broker.getLocalView(),
+                broker.findLocalWitnessReport(),
+                replica,
+                neighbours,
+                diskUsage.get(),
+                counters);
         LocalDomain localDomain =
                 new LocalDomain(domain, stateLoop, broker, store, neighbours, identity, threads.fatalErrorHandler());
         new ReservationRoutes(domain, broker, counters, listings).addTo(routes);

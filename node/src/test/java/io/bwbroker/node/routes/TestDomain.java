@@ -20,6 +20,7 @@ import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.NodeAddress;
 import io.bwbroker.raft.replica.Replica.Role;
 import io.bwbroker.raft.replica.Replica.Status;
+import io.bwbroker.raft.storage.DiskUsage;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -120,6 +121,7 @@ final class TestDomain implements AutoCloseable {
                     node.store,
                     node,
                     node,
+                    () -> DiskUsage.UNMEASURED,
                     limits);
             node.server.bind().sync();
             nodes.add(node);

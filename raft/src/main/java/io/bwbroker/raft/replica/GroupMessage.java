@@ -1,6 +1,7 @@
 package io.bwbroker.raft.replica;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.api.DiskSpace;
 import io.bwbroker.raft.storage.LogPosition;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -53,6 +54,9 @@ sealed interface GroupMessage {
 
     /** Answers the fetch that will follow the previous response of a {@link FetchStream}. */
     record EarlyResponse(int streamId, FetchResponseData data) implements GroupMessage {}
+
+    /** The sender's level has changed. */
+    record DiskReport(DiskSpace level) implements GroupMessage {}
 
     record Response(int correlationId, ApiMessage data) implements GroupMessage {}
 

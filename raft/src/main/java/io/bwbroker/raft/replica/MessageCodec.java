@@ -1,11 +1,13 @@
 package io.bwbroker.raft.replica;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.bwbroker.core.api.DiskSpace;
 import io.bwbroker.raft.replica.GroupMessage.ChunkRefusal;
 import io.bwbroker.raft.replica.GroupMessage.ChunkRequest;
 import io.bwbroker.raft.replica.GroupMessage.ChunkResponse;
 import io.bwbroker.raft.replica.GroupMessage.ClockReport;
 import io.bwbroker.raft.replica.GroupMessage.CommitReport;
+import io.bwbroker.raft.replica.GroupMessage.DiskReport;
 import io.bwbroker.raft.replica.GroupMessage.EarlyResponse;
 import io.bwbroker.raft.replica.GroupMessage.FirstLiveTerm;
 import io.bwbroker.raft.replica.GroupMessage.HealthReport;
@@ -25,6 +27,7 @@ import io.bwbroker.raft.replica.GroupMessage.UplinkRequest;
 import io.bwbroker.raft.storage.LogPosition;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchSnapshotResponseData;
@@ -61,11 +64,15 @@ final class MessageCodec {
     private static final byte PADDING_EXTENSION = 12;
     private static final byte UPLINK_REQUEST_EXTENSION = 14;
     private static final byte UPLINK_REPORT_EXTENSION = 15;
+    private static final byte DISK_REPORT_EXTENSION = 63;
     private static final byte FIRST_LIVE_TERM_EXTENSION = 80;
     /** That of the previous release, whose chunk requests end before this field, and which ignores it. */
     private static final int UNANNOUNCED_FORMAT_VERSION = 4;
     /** An upper bound of the type byte and the fixed-size fields of any message. */
     private static final int MAX_FIXED_BYTES = 56;
+
+    /** By their code. */
+    private static final List<DiskSpace> DISK_LEVELS = List.of(DiskSpace.SUFFICIENT, DiskSpace.LOW, DiskSpace.CRITICAL);
 
     private MessageCodec() {}
 
@@ -129,6 +136,11 @@ final class MessageCodec {
                         .put(HEARTBEAT)
                         .put(FIRST_LIVE_TERM_EXTENSION)
                         .putInt(live.term());
+            case DiskReport report ->
+                header.encode(MAX_FIXED_BYTES)
+                        .put(HEARTBEAT)
+                        .put(DISK_REPORT_EXTENSION)
+                        .put((byte) DISK_LEVELS.indexOf(report.level()));
             case LossProbe probe ->
                 header.encode(MAX_FIXED_BYTES).put(HEARTBEAT).put(LOSS_PROBE_EXTENSION);
             case LossReport report ->
@@ -237,6 +249,7 @@ final class MessageCodec {
                 new ClockReport(
                         Stream.generate(input::getLong).limit(input.get()).toList());
             case FIRST_LIVE_TERM_EXTENSION -> new FirstLiveTerm(input.getInt());
+            case DISK_REPORT_EXTENSION -> new DiskReport(DISK_LEVELS.get(input.get()));
             case LOSS_PROBE_EXTENSION -> new LossProbe();
             case LOSS_REPORT_EXTENSION -> new LossReport(input.getInt());
             case TERM_ENDS_EXTENSION -> new TermEnds(input.slice());

@@ -31,6 +31,7 @@ record MessageRouter(
         ReplicaEnvironment environment,
         ReplicaClock clock,
         MajorityClock majorityClock,
+        MajorityDiskSpace diskSpace,
         RaftEngine engine,
         QuorumState quorum,
         MemberLinks links,
@@ -123,6 +124,8 @@ record MessageRouter(
             lossCounters.handleReport(senderIndex, report);
         } else if (message instanceof TermEnds termEnds) {
             handleTermEnds(header, termEnds);
+        } else if (message instanceof GroupMessage.DiskReport report) {
+            diskSpace.setLevel(senderIndex, report.level());
         } else if (message instanceof ClockReport report) {
             majorityClock.addUnknownTimes(report.timesMs());
         } else if (message instanceof CommitReport report) {
@@ -212,6 +215,7 @@ record MessageRouter(
         transfer.handleDisconnect(memberIndex);
         uplinkMonitor.handleDisconnect(memberIndex);
         uplinkTester.handleDisconnect(memberIndex);
+        diskSpace.handleDisconnect(memberIndex);
         barriers.clearBarrier(memberIndex);
         exporter.cancelExports(memberIndex);
         importer.handleSourceFailure(memberIndex);

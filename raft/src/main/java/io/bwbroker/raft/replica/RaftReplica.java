@@ -1,5 +1,6 @@
 package io.bwbroker.raft.replica;
 
+import io.bwbroker.core.api.DiskSpace;
 import io.bwbroker.core.api.StateMachine;
 import io.bwbroker.raft.log.DurableRaftLog;
 import io.bwbroker.raft.replica.GroupMessage.Request;
@@ -28,6 +29,7 @@ public final class RaftReplica implements Replica {
     private final DurableRaftLog log;
     private final ReplicaClock clock;
     private final MajorityClock majorityClock;
+    private final MajorityDiskSpace diskSpace;
     private final LostDiskGuard guard;
     private final RaftEngine engine;
     private final QuorumState quorum;
@@ -75,6 +77,7 @@ public final class RaftReplica implements Replica {
         engine = new RaftEngine(environment, options, clock, log, electionStore);
         quorum = engine.getQuorum();
         links = new MemberLinks(environment, options, clock);
+        diskSpace = new MajorityDiskSpace(environment, links);
         applyScheduler = new ApplyScheduler(options, clock, applier);
         TermHistory termHistory = new TermHistory(metadata, log);
         transfer = new LeadershipTransfer(clock, log, engine, applier, guard);
@@ -124,6 +127,7 @@ public final class RaftReplica implements Replica {
                 environment,
                 clock,
                 majorityClock,
+                diskSpace,
                 engine,
                 quorum,
                 links,
@@ -208,6 +212,16 @@ public final class RaftReplica implements Replica {
         return proposer.getPacingDelayMs();
     }
 
+    public void setLocalDiskSpace(DiskSpace level) {
+        diskSpace.setLevel(environment.localIndex(), level);
+        diskSpace.sendReports();
+    }
+
+    /** Returns the best level that a majority of the members has. */
+    public DiskSpace getDiskSpace() {
+        return diskSpace.getLevel();
+    }
+
     private boolean hasAwaitedSyncFinished() {
         return awaitedSyncOffset != NO_OFFSET && log.getDurableEndOffset() != awaitedSyncOffset;
     }
@@ -218,6 +232,7 @@ public final class RaftReplica implements Replica {
         long durableEndOffset = log.getDurableEndOffset();
         links.dispatchEvents();
         fetchStream.submitEarlyResponses();
+        diskSpace.sendReports();
         unanimousElection.resignIfUnverified();
         sendRequests();
         long delayMs = elections.poll();

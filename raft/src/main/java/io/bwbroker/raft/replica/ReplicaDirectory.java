@@ -145,6 +145,11 @@ public final class ReplicaDirectory implements AutoCloseable {
         }
     }
 
+    /** Returns the directories of {@code dataDirectory} that grow. */
+    public static List<Path> listGrowingDirectories(Path dataDirectory) {
+        return List.of(dataDirectory.resolve(LOG_DIRECTORY), dataDirectory.resolve(STORE_DIRECTORY));
+    }
+
     /** Returns the parts, which stay open until {@link #close}. */
     public ReplicaStorage getStorage() {
         return storage;

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.store.AttemptRecordKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -50,6 +51,7 @@ final class Database implements AutoCloseable {
     private static final byte[] POSITION_KEY = {(byte) 0xF0, 'p'};
     private static final byte[] BLOCK_FAMILY_NAME = "blocks".getBytes(StandardCharsets.UTF_8);
     private static final byte[] BLOCK_END_KEY = Table.BLOCK.getEndKey().toByteArray();
+    private static final String LIVE_BYTES_PROPERTY = "rocksdb.live-sst-files-size";
     private static final int MAX_PAGE_BYTES = 256 << 10;
     private static final int PAGE_BYTES_PER_ROW = 256;
 
@@ -154,7 +156,7 @@ final class Database implements AutoCloseable {
     /** Verifies the files of a small database, and returns the position of the last batch. */
     LogPosition verifyAndReadPosition() {
         byte[] value = callNative(() -> {
-            if (rocks.getAggregatedLongProperty("rocksdb.live-sst-files-size") <= MAX_VERIFIED_BYTES) {
+            if (rocks.getAggregatedLongProperty(LIVE_BYTES_PROPERTY) <= MAX_VERIFIED_BYTES) {
                 rocks.verifyChecksum();
             }
             return rocks.get(POSITION_KEY);
@@ -260,6 +262,24 @@ final class Database implements AutoCloseable {
                 throw exception;
             }
         });
+    }
+
+    /** A universal compaction may rewrite all rows, beside one merge of blocks. What a running one has written already is subtracted. */
+    long estimateCompactionBytes() {
+        return callNative(() -> {
+            long rowBytes = rocks.getLongProperty(families.getFirst(), LIVE_BYTES_PROPERTY);
+            long blockBytes = rocks.getLongProperty(families.getLast(), LIVE_BYTES_PROPERTY);
+            long outputBytes = rocks.getLongProperty("rocksdb.num-running-compactions") == 0
+                    ? 0
+                    : Math.max(0, sumTableFileBytes() - rowBytes - blockBytes);
+            long maxMergeBytes = TARGET_MERGED_FILE_BYTES + MAX_MERGED_FILE_COUNT * RocksOptions.MEMTABLE_BYTES;
+            return Math.max(0, rowBytes + Math.min(blockBytes, maxMergeBytes) - outputBytes);
+        });
+    }
+
+    private long sumTableFileBytes() {
+        File[] files = directory.toFile().listFiles((_, name) -> name.endsWith(".sst"));
+        return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
     }
 
     void reclaimDeletedBlocks() {

@@ -37,6 +37,11 @@ public interface ReplicaStore extends KeyValueStore, AutoCloseable {
 
     Import beginImport();
 
+    /** Returns the free space that compactions may still need before they delete their inputs. It may block, and runs on any thread. */
+    default long estimateCompactionBytes() {
+        return 0;
+    }
+
     @Override
     void close();
 }

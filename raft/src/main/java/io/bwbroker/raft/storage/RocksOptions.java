@@ -21,7 +21,7 @@ final class RocksOptions implements AutoCloseable {
     static final int MAX_OPEN_FILE_COUNT = 42;
 
     /** Above the size of an early checkpoint, so that the two cause one flush. */
-    private static final long MEMTABLE_BYTES = 6 << 20;
+    static final long MEMTABLE_BYTES = 6 << 20;
 
     private static final long BLOCK_CACHE_BYTES = 2 << 20;
     private static final double FILTER_BITS_PER_KEY = 12;

@@ -303,6 +303,13 @@ public final class RocksStore implements ReplicaStore {
         return new RocksImport(directory, maintenance, stateThread, this::replaceDatabase);
     }
 
+    @Override
+    public long estimateCompactionBytes() {
+        long[] byteCount = {0};
+        runUnlessFailed(() -> byteCount[0] = database.estimateCompactionBytes());
+        return byteCount[0];
+    }
+
     private void replaceDatabase(Database newDatabase, LogPosition position) {
         if (closed) {
             return;

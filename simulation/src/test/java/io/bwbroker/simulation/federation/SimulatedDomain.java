@@ -2,6 +2,7 @@ package io.bwbroker.simulation.federation;
 
 import static com.google.common.base.Verify.verify;
 
+import io.bwbroker.core.api.DiskSpace;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.simulation.federation.ReplicationGroup.Disk;
@@ -20,6 +21,7 @@ public final class SimulatedDomain {
     private final boolean[] isolated;
     private final long[] clockOffsetsMs;
     private long maxClockErrorMs;
+    private DiskSpace diskSpace = DiskSpace.SUFFICIENT;
     private final CommittedLog committedLog;
     private final ReplicationGroup group;
     private long maxMajorityTimeMs;
@@ -97,6 +99,14 @@ public final class SimulatedDomain {
         maxMajorityTimeMs = getMaxMajorityTimeMs();
         clockOffsetsMs[nodeIndex] = offsetMs;
         maxClockErrorMs = Math.max(maxClockErrorMs, Math.abs(offsetMs));
+    }
+
+    public DiskSpace getDiskSpace() {
+        return diskSpace;
+    }
+
+    public void setDiskSpace(DiskSpace level) {
+        diskSpace = level;
     }
 
     public void setAllClockOffsetsMs(long offsetMs) {

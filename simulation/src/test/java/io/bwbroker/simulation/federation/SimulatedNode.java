@@ -2,6 +2,7 @@ package io.bwbroker.simulation.federation;
 
 import com.google.common.base.Verify;
 import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.DiskSpace;
 import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.core.api.StateMachine;
 import io.bwbroker.core.api.StateMachine.Urgency;
@@ -200,6 +201,11 @@ public final class SimulatedNode implements StateMachine, BrokerEnvironment {
     @Override
     public long getLocalTimeMs() {
         return domain.getClockTimeMs(index);
+    }
+
+    @Override
+    public DiskSpace getDiskSpace() {
+        return domain.getDiskSpace();
     }
 
     @Override

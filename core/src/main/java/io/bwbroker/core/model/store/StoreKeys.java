@@ -35,6 +35,8 @@ public final class StoreKeys {
         PRESUMED_RELEASE('L'),
         /** By neighbour and value: a decision count and the start of the key of an attempt record that has then changed, as {@code BytesValue}. */
         BORDER_CHANGE('M'),
+        /** The rows of {@code LoadIndex}. */
+        LOAD_INDEX('N'),
         /** {@code FeedTreeNode} by customer, root and request ID. */
         FEED_TREE('S'),
         /** {@code LedgerEntry} by seq. */

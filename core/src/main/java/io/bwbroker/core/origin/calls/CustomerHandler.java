@@ -309,9 +309,9 @@ public final class CustomerHandler {
     private boolean awaitOtherChange(List<ByteString> changedKeys, PendingCall<?> call, Runnable retry) {
         for (ByteString changedKey : changedKeys) {
             ByteString otherKey = state.findUndecidedChange(changedKey);
-            Operation other = findOperation(otherKey);
+            Transaction.Member other = findOperation(otherKey);
             if (other != null) {
-                other.addListener(call, _ -> call.runHandler(retry));
+                other.retryAfterOutcome(call, retry);
                 return true;
             }
             if (otherKey != null) {
@@ -396,16 +396,16 @@ public final class CustomerHandler {
                             .setDeletedRequestId(lostBackup.getRequestId()))
                     .build());
         } else if (Reservations.isBooked(present)) {
-            Operation replacement = findOperation(state.findUndecidedReplacement(present));
+            Transaction.Member replacement = findOperation(state.findUndecidedReplacement(present));
             Transaction.Member change = findOperation(state.findUndecidedChange(
                     StoreKeys.createFeedKey(present.getCustomer(), Reservations.getFeedId(present))));
-            Operation other = change == null
+            Transaction.Member other = change == null
                             || (change.getTransaction().isDecided()
                                     && !movesExtraTime(change, getExisting(key), present))
                     ? replacement
                     : change;
             if (other != null) {
-                other.addListener(call, _ -> call.runHandler(retry));
+                other.retryAfterOutcome(call, retry);
                 return;
             }
             releases.startRelease(ReleaseCredits.begin(log, present, environment.getDomainTimeMs() / 1000)

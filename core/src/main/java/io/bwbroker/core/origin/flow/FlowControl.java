@@ -2,6 +2,7 @@ package io.bwbroker.core.origin.flow;
 
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.DiskSpace;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.state.DomainState;
@@ -47,6 +48,10 @@ public final class FlowControl {
         RequestQueue.Permit permit = call.takePermit();
         if (permit != null) {
             return permit;
+        }
+        if (environment.getDiskSpace() != DiskSpace.SUFFICIENT) {
+            call.fail(Reply.Kind.OVERLOADED, "the origin has too little disk space; nothing was recorded");
+            return null;
         }
         if (refusalBudget.isExhausted(reservation.getCustomer(), scheduler.getMonotonicMs())) {
             call.fail(Reply.Kind.OVERLOADED, "too many requests of this customer were refused; nothing was recorded");

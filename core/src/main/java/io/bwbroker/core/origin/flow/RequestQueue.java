@@ -23,6 +23,8 @@ public final class RequestQueue {
 
     /** Of one customer. It is less than one caller's limit on open calls, so a slow destination cannot use that up. */
     private static final int MAX_WAITING_COUNT = 8192;
+    /** Of one customer. Each suspended request probes its routes once a second. */
+    private static final int MAX_SUSPENDED_COUNT = 64;
     /** Leaves the last request that starts the time to finish before its call would be answered as pending. */
     private static final long MAX_WAIT_MS = 4500;
     /** The length of a queue that has been shedding for a whole {@link #MAX_WAIT_MS}, in windows. */
@@ -40,6 +42,7 @@ public final class RequestQueue {
         private final int weight;
         private boolean granted;
         private boolean released;
+        private boolean suspended;
         private @Nullable Runnable grantAction;
         /** The permits of a group toward its other destinations, by the site. They are released with this one. */
         private Map<String, Permit> partsBySite = Map.of();
@@ -118,14 +121,28 @@ public final class RequestQueue {
             return activeCount;
         }
 
+        public boolean isSuspended() {
+            return suspended;
+        }
+
         public boolean isReleased() {
             return released;
+        }
+
+        /** Leaves the window for good, so that releases pass a request which waits for disk space on its path. */
+        public void suspend() {
+            if (!released && !suspended) {
+                suspended = true;
+                share.addCounts(-weight, 0, weight);
+                scheduleDrain();
+                partsBySite.values().forEach(Permit::suspend);
+            }
         }
 
         public void release() {
             if (!released) {
                 released = true;
-                share.addCounts(-weight, 0);
+                share.addCounts(suspended ? 0 : -weight, 0, suspended ? -weight : 0);
                 recordSignal();
                 if (!partsBySite.isEmpty()) {
                     partsBySite.values().forEach(Permit::release);
@@ -163,11 +180,12 @@ public final class RequestQueue {
 
         private int ownActiveCount;
         private int waitingCount;
+        private int suspendedCount;
         private long sheddingStartMs;
         private long sheddingEndMs = Long.MIN_VALUE;
 
         private boolean isEmpty() {
-            return ownActiveCount + waitingCount == 0;
+            return ownActiveCount + waitingCount + suspendedCount == 0;
         }
 
         private int countWaiters() {
@@ -185,7 +203,12 @@ public final class RequestQueue {
         }
 
         private void addCounts(int activeChange, int waitingChange) {
+            addCounts(activeChange, waitingChange, 0);
+        }
+
+        private void addCounts(int activeChange, int waitingChange, int suspendedChange) {
             customerCount += isEmpty() ? 1 : 0;
+            suspendedCount += suspendedChange;
             ownActiveCount += activeChange;
             waitingCount += waitingChange;
             customerCount -= isEmpty() ? 1 : 0;
@@ -225,6 +248,9 @@ public final class RequestQueue {
     @Nullable
     Permit admitRequest(PendingCall<?> call, String customer, int weight, Runnable retry) {
         Share share = getShare(customer);
+        if (shedIfSuspended(share, call)) {
+            return null;
+        }
         if (isOpen(share)) {
             return createPermit(share, weight);
         }
@@ -294,6 +320,14 @@ public final class RequestQueue {
                 && share.getWaitingCallWeight() >= FLOOD_WINDOW_COUNT * window.getSize();
     }
 
+    private static boolean shedIfSuspended(Share share, PendingCall<?> call) {
+        boolean isFull = share.suspendedCount >= MAX_SUSPENDED_COUNT;
+        if (isFull) {
+            call.fail(Reply.Kind.OVERLOADED, "a domain on the way has too little disk space; nothing was recorded");
+        }
+        return isFull;
+    }
+
     private void shedCall(Share share, PendingCall<?> call) {
         long nowMs = scheduler.getMonotonicMs();
         if (nowMs >= share.sheddingEndMs) {
@@ -344,7 +378,7 @@ public final class RequestQueue {
         PendingCall<?> call = waiter.call;
         if (call.getAgeMs() >= MAX_WAIT_MS) {
             shedCall(share, call);
-        } else {
+        } else if (!shedIfSuspended(share, call)) {
             call.attachPermit(createPermit(share, waiter.weight));
             call.runHandler(waiter.retry);
         }

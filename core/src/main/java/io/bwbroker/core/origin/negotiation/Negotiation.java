@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class Negotiation extends Operation {
     private static final long MIN_UNREACHABLE_RETRY_MS = 100;
+    private static final long MAX_UNREACHABLE_RETRY_MS = Limits.DEADLINE_MS / 4;
     /** After this many refusals the next route will probably be refused too, so it is quoted before it is held. */
     private static final int MAX_UNQUOTED_REFUSALS = 8;
 
@@ -81,6 +82,8 @@ public abstract class Negotiation extends Operation {
 
     /** Set once a change of a feed has met a limit on live reservations. An attempt without a context costs less. */
     private boolean claimsReserve;
+
+    private boolean metFullDisk;
 
     private @Nullable AttemptRecord replacedAttemptRecord;
     private int timerGeneration;
@@ -225,6 +228,10 @@ public abstract class Negotiation extends Operation {
     @Override
     public final void onSignal(Signal signal) {
         permit.recordSignal();
+        if (signal.getType() == Signal.Type.OVERLOADED && signal.hasRefusal()) {
+            onDiskFull(signal.getRefusal().getDomain());
+            return;
+        }
         switch (signal.getType()) {
             case BUSY, QUEUED, OVERLOADED -> recordObstacle(signal);
             default -> {}
@@ -315,13 +322,32 @@ public abstract class Negotiation extends Operation {
         unreachable = refusal;
         deadline.recordFault();
         negotiations.scheduler.getOutbox().getPathMonitor().resetPath(listSignalPath());
+        avoidDomain(refusal.getDomain());
+    }
+
+    /** A domain without disk space is avoided as an unreachable one is, but the request waits for it without a deadline. */
+    private void onDiskFull(String domainId) {
+        markReachable();
+        deadline.recordProgress();
+        metFullDisk = true;
+        avoidDomain(domainId);
+    }
+
+    private void avoidDomain(String domainId) {
         if (lastRoute) {
             abandonRoute();
-            setTimer(getUnreachableRetryMs(), () -> tryRoute(true));
+            scheduleRetry(() -> tryRoute(true));
         } else {
-            search.addUnreachableBorder(route, refusal.getDomain());
+            search.addUnreachableBorder(route, domainId);
             tryNextRoute();
         }
+    }
+
+    private void scheduleRetry(Runnable retry) {
+        if (metFullDisk) {
+            permit.suspend();
+        }
+        setTimer(metFullDisk ? MAX_UNREACHABLE_RETRY_MS : getUnreachableRetryMs(), retry);
     }
 
     /** Reports that the whole of the current route has answered {@code answered}, without a wait for other holds. */
@@ -477,7 +503,7 @@ public abstract class Negotiation extends Operation {
 
     /** All requests toward one destination together retry at most once a millisecond. */
     private long getUnreachableRetryMs() {
-        return Math.clamp(permit.getActiveCount(), MIN_UNREACHABLE_RETRY_MS, Limits.DEADLINE_MS / 4);
+        return Math.clamp(permit.getActiveCount(), MIN_UNREACHABLE_RETRY_MS, MAX_UNREACHABLE_RETRY_MS);
     }
 
     private void tryNextRoute() {
@@ -524,7 +550,7 @@ public abstract class Negotiation extends Operation {
                                     : createRefusal(Refusal.Reason.UNREACHABLE, "no remaining route is reachable"),
                             true);
                 } else {
-                    setTimer(getUnreachableRetryMs(), this::retryUnreachableRoutes);
+                    scheduleRetry(this::retryUnreachableRoutes);
                 }
             }
         }

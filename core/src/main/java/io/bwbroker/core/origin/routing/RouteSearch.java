@@ -183,8 +183,9 @@ public final class RouteSearch {
         protectable = false;
     }
 
-    /** Forgets what was unreachable, since it may be back. */
+    /** Forgets what was unreachable, since it may be back. The work limit starts again, so that a long wait does not reach it. */
     public void clearUnreachableBorders() {
+        stepCount = 0;
         unreachableBorders.clear();
     }
 

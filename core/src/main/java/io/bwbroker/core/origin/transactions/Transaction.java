@@ -19,6 +19,7 @@ import io.bwbroker.core.origin.attempts.OpenSignal;
 import io.bwbroker.core.origin.attempts.Operation;
 import io.bwbroker.core.origin.feeds.Feeds;
 import io.bwbroker.core.origin.feeds.ReleaseCredits;
+import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.origin.flow.RequestQueue;
 import io.bwbroker.core.origin.negotiation.Setup;
 import io.bwbroker.core.origin.releases.Release;
@@ -69,6 +70,22 @@ public final class Transaction {
 
         public Transaction getTransaction() {
             return Transaction.this;
+        }
+
+        /** Runs {@code retry} after the outcome. A change that waits for disk space is refused, since it would block its feed without limit. */
+        public void retryAfterOutcome(PendingCall<?> call, Runnable retry) {
+            addListener(call, _ -> call.runHandler(retry));
+            if (permit != null && permit.isSuspended()) {
+                transactions.scheduler.enqueue(() -> {
+                    if (canBeRefused() && equals(transactions.findMember(key))) {
+                        refuseByOrigin(
+                                this,
+                                Refusal.Reason.UNREACHABLE,
+                                "",
+                                "a domain on the way had too little disk space until a later call for the feed arrived");
+                    }
+                });
+            }
         }
 
         HeldAttempt getVote() {

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.errorprone.annotations.Immutable;
+import io.bwbroker.core.api.DiskSpace;
 import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.DomainView.HoldStatus;
 import io.bwbroker.core.api.RecoveryReport;
@@ -17,6 +18,7 @@ import io.bwbroker.node.security.NodeIdentity;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.StateHeader;
 import io.bwbroker.raft.replica.Replica;
+import io.bwbroker.raft.storage.DiskUsage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -43,6 +45,8 @@ public final class Scrape {
     private final int openReservationCount;
     private final int liveReservationCount;
     private final int maxLiveReservations;
+    private final DiskUsage diskUsage;
+    private final DiskSpace domainDiskSpace;
     private final StateHeader recordCounts;
     private final RecoveryReport.State recoveryState;
     private final @Nullable WitnessReport witnesses;
@@ -57,7 +61,10 @@ public final class Scrape {
             @Nullable WitnessReport witnesses,
             Replica replica,
             Neighbours neighbours,
+            DiskUsage diskUsage,
             ApiCounters counters) {
+        this.diskUsage = diskUsage;
+        domainDiskSpace = view.getDiskSpace();
         this.identity = identity;
         responseCounts = ImmutableLongArray.copyOf(IntStream.range(0, counters.responseCountsByStatus.length())
                 .mapToLong(counters.responseCountsByStatus::get));
@@ -87,6 +94,7 @@ public final class Scrape {
             addWitnessMetrics(exposition, witnesses);
         }
         addReplicaMetrics(exposition);
+        addDiskMetrics(exposition);
         addCertificateMetrics(exposition);
         try {
             addProcessMetrics(exposition);
@@ -199,6 +207,19 @@ public final class Scrape {
         exposition
                 .addCounters("leader_changes", "Changes of leader that this node has seen.")
                 .addSample(statistics.leaderChangeCount());
+    }
+
+    private void addDiskMetrics(Exposition exposition) {
+        exposition
+                .addGauges("disk_free_bytes", "Free space for this node's data.")
+                .addSample(diskUsage.freeBytes());
+        exposition
+                .addGauges("disk_reserve_bytes", "The free space below which this node's disk is nearly full.")
+                .addSample(diskUsage.reserveBytes());
+        exposition
+                .addGauges(
+                        "disk_shedding", "Whether the domain sheds new requests, because no majority has disk space.")
+                .addFlag(domainDiskSpace != DiskSpace.SUFFICIENT);
     }
 
     private void addCertificateMetrics(Exposition exposition) {
