@@ -365,7 +365,7 @@ final class FetchScheduler {
             stallStartMs = nowMs;
             lastHighWatermark = highWatermark;
         }
-        long promotionDelayMs = options.promotionDelayMs() + roundTripMs;
+        long promotionDelayMs = (long) options.promotionDelayMs() + roundTripMs;
         if (nowMs >= stallStartMs + promotionDelayMs) {
             for (Follower follower : followers) {
                 if (follower.eager

@@ -96,7 +96,7 @@ class RandomFaultTest {
         }
 
         void separateMembers() {
-            long stepMs = 5 + random.nextInt(30);
+            long stepMs = 5L + random.nextInt(30);
             for (int step = 1; step <= 3; step++) {
                 int remainder = step - 1;
                 group.setRoundTripMs(step * stepMs, (fromIndex, toIndex) -> (fromIndex + toIndex) % 3 == remainder);
