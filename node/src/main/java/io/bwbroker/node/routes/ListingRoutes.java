@@ -6,6 +6,7 @@ import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.config.Directories;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.node.backup.BackupWriter;
 import io.bwbroker.node.documents.ConfigDocuments;
@@ -183,7 +184,11 @@ public final class ListingRoutes {
         this.<Map.Entry<String, Boolean>>listView(
                 call,
                 view -> {
-                    Map<String, Boolean> states = new TreeMap<>(neighbours.getConnectionStates());
+                    Map<String, Boolean> states = new TreeMap<>();
+                    // The peer network learns of a neighbour only once its link is durable, which this read precedes.
+                    Map<String, Boolean> sessions = neighbours.getConnectionStates();
+                    Directories.listNeighbours(domain, view.getConfig().getDirectory())
+                            .forEach(id -> states.put(id, sessions.getOrDefault(id, false)));
                     view.listNeighboursBilledSince(billedSinceS)
                             .forEach(neighbourId -> states.putIfAbsent(neighbourId, false));
                     return List.copyOf(states.entrySet());
