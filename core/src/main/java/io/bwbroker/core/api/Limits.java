@@ -37,7 +37,11 @@ public final class Limits {
     public static final int MAX_REFUND_TIERS = 16;
     public static final int MAX_DETAIL_LENGTH = 512;
     public static final int MAX_DOCUMENT_BYTES = 256 << 10;
+    /** Of a configuration without the descriptors of other domains, and of each of those. */
     public static final int MAX_CONFIG_BYTES = 3 << 20;
+
+    /** Of all descriptors together. */
+    public static final int MAX_DIRECTORY_BYTES = 64 << 20;
 
     private Limits() {}
 }

@@ -13,7 +13,6 @@ import io.bwbroker.core.api.ResumeOptions;
 import io.bwbroker.core.api.StateMachine;
 import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.core.api.WitnessReport;
-import io.bwbroker.core.config.ConfigValidator;
 import io.bwbroker.core.disruption.NoticeSender;
 import io.bwbroker.core.disruption.OutageHandler;
 import io.bwbroker.core.disruption.TerminationHandler;
@@ -43,14 +42,12 @@ import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StateView;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.witness.Witnesses;
-import io.bwbroker.proto.BootstrapRecord;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.FeedStatus;
 import io.bwbroker.proto.GroupStatus;
-import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
@@ -185,15 +182,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         StoreReader reader = new StoreReader(store, log, scheduler);
         ConfigChanges configChanges = new ConfigChanges(state, log, clockGuard, environment);
         if (!state.isBootstrapped()) {
-            DomainConfig config = bootstrapConfig.get();
-            ConfigValidator.validate(domainId, config);
-            log.append(LogRecord.newBuilder()
-                            .setBootstrap(BootstrapRecord.newBuilder()
-                                    .setConfig(config)
-                                    .setFeedsReplayed(true)
-                                    .setMacKeyHigh(environment.createSecret())
-                                    .setMacKeyLow(environment.createSecret())))
-                    .markAwaited();
+            configChanges.appendBootstrap(bootstrapConfig.get());
         }
         RecoveryManager.dropOwnHoldsIfSuspended(state, log);
         SignalFilter filter = (local, signal, active) ->

@@ -157,7 +157,7 @@ public final class ConfigEditor {
         return directory.getDomains(findOwnDescriptorIndex(domainId, directory));
     }
 
-    static boolean editsOwnDescriptor(ConfigChange change) {
+    public static boolean editsOwnDescriptor(ConfigChange change) {
         return change.hasAddLink()
                 || change.hasUpdateLink()
                 || change.hasAddSite()

@@ -51,7 +51,7 @@ public final class ConfigValidator {
 
     /** Checks a whole configuration, which may be stored already. It compiles no rule: an invalid one only refuses. */
     public static void validate(String domainId, DomainConfig config) {
-        checkSize(config);
+        checkSize(domainId, config);
         validateTermFields(config.getTerms());
         Set<String> ownLinkIds = listLinkIds(validateDirectory(domainId, config.getDirectory()));
         validateCapacities(config, ownLinkIds);
@@ -61,9 +61,9 @@ public final class ConfigValidator {
     /** Returns the result of a new {@code change} of the valid {@code config}. It checks only what has changed. */
     public static DomainConfig validateChange(String domainId, DomainConfig config, ConfigChange change) {
         DomainConfig changed = ConfigEditor.applyChange(domainId, config, change);
-        checkSize(changed);
-        int requiredBytes = computeRequiredBytes(changed);
-        if (requiredBytes > Limits.MAX_CONFIG_BYTES && requiredBytes > computeRequiredBytes(config)) {
+        checkSize(domainId, changed);
+        int requiredBytes = computeRequiredBytes(domainId, changed);
+        if (requiredBytes > Limits.MAX_CONFIG_BYTES && requiredBytes > computeRequiredBytes(domainId, config)) {
             checkRange("configuration size in bytes", requiredBytes, 0, Limits.MAX_CONFIG_BYTES);
         }
         DomainDescriptor own = ConfigEditor.getOwnDescriptor(domainId, changed.getDirectory());
@@ -144,19 +144,25 @@ public final class ConfigValidator {
                     "must be " + DESCRIPTOR_FORMAT_VERSION + ", but is " + descriptor.getFormatVersion());
         }
         checkName("id", descriptor.getId());
+        checkRange("descriptor size in bytes", descriptor.getSerializedSize(), 0, Limits.MAX_CONFIG_BYTES);
         validateNodesAndAuthorities(descriptor);
         descriptor.getLinksList().forEach(link -> validateLink(descriptor.getId(), link));
         descriptor.getSitesList().forEach(site -> checkName("sites", site));
         listLinkIds(descriptor);
     }
 
-    private static void checkSize(DomainConfig config) {
-        checkRange("configuration size in bytes", config.getSerializedSize(), 0, Limits.MAX_CONFIG_BYTES);
+    private static void checkSize(String domainId, DomainConfig config) {
+        checkRange("configuration size in bytes", computeRowBytes(domainId, config), 0, Limits.MAX_CONFIG_BYTES);
+        checkRange("directory size in bytes", config.getDirectory().getSerializedSize(), 0, Limits.MAX_DIRECTORY_BYTES);
+    }
+
+    private static int computeRowBytes(String domainId, DomainConfig config) {
+        return Directories.removeOtherDescriptors(domainId, config).getSerializedSize();
     }
 
     /** Returns the size of {@code config} after the withdrawal of all its outages, which must never be rejected. */
-    private static int computeRequiredBytes(DomainConfig config) {
-        return config.getSerializedSize()
+    private static int computeRequiredBytes(String domainId, DomainConfig config) {
+        return computeRowBytes(domainId, config)
                 + WITHDRAWAL_BYTES
                         * config.getOutagesList().stream()
                                 .mapToInt(outage -> outage.hasWithdrawnAtS() ? 0 : 1)
@@ -224,7 +230,7 @@ public final class ConfigValidator {
         return own;
     }
 
-    private static void checkCurrency(DomainDescriptor descriptor, DomainDescriptor own) {
+    public static void checkCurrency(DomainDescriptor descriptor, DomainDescriptor own) {
         if (!descriptor.getCurrency().equals(own.getCurrency())) {
             throw new InvalidInputException(
                     "currency", "of " + descriptor.getId() + " differs from \"" + own.getCurrency() + "\"");
@@ -251,7 +257,8 @@ public final class ConfigValidator {
                 "both " + firstOwner + " and " + secondOwner + " have a link or site " + linkId);
     }
 
-    private static Set<String> listLinkIds(DomainDescriptor descriptor) {
+    /** Returns the IDs of the links and sites of {@code descriptor}. */
+    public static Set<String> listLinkIds(DomainDescriptor descriptor) {
         Set<String> linkIds = new LinkedHashSet<>();
         descriptor.getLinksList().forEach(link -> checkUnique("links.id", link.getId(), linkIds));
         descriptor.getSitesList().forEach(site -> checkUnique("sites", site, linkIds));

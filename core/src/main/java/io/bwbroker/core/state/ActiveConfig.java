@@ -2,6 +2,7 @@ package io.bwbroker.core.state;
 
 import com.google.common.base.Suppliers;
 import io.bwbroker.core.admission.AdmissionControl;
+import io.bwbroker.core.config.DescriptorTable;
 import io.bwbroker.core.model.routing.Router;
 import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.proto.Directory;
@@ -13,18 +14,25 @@ import org.jspecify.annotations.Nullable;
 public final class ActiveConfig {
     private final String domainId;
     private final DomainConfig config;
+    private final DescriptorTable descriptors;
     private final LinkTable links;
     private final Supplier<Topology> topology;
     private final Supplier<Router> router;
     private final Supplier<AdmissionControl> admission;
 
-    ActiveConfig(String domainId, DomainConfig config, LinkTable links) {
-        this(domainId, config, links, null);
+    ActiveConfig(String domainId, DomainConfig config, DescriptorTable descriptors, LinkTable links) {
+        this(domainId, config, descriptors, links, null);
     }
 
-    private ActiveConfig(String domainId, DomainConfig config, LinkTable links, @Nullable ActiveConfig sameDirectory) {
+    private ActiveConfig(
+            String domainId,
+            DomainConfig config,
+            DescriptorTable descriptors,
+            LinkTable links,
+            @Nullable ActiveConfig sameDirectory) {
         this.domainId = domainId;
         this.config = config;
+        this.descriptors = descriptors;
         this.links = links;
         Directory directory = config.getDirectory();
         Supplier<Topology> graph =
@@ -38,13 +46,21 @@ public final class ActiveConfig {
     }
 
     /** Returns the next version, which keeps the topology if the directory is unchanged. */
-    ActiveConfig withMessage(DomainConfig newConfig) {
+    ActiveConfig withMessage(DomainConfig newConfig, DescriptorTable newDescriptors) {
         return new ActiveConfig(
-                domainId, newConfig, links, newConfig.getDirectory().equals(config.getDirectory()) ? this : null);
+                domainId,
+                newConfig,
+                newDescriptors,
+                links,
+                newConfig.getDirectory().equals(config.getDirectory()) ? this : null);
     }
 
     public DomainConfig getMessage() {
         return config;
+    }
+
+    public DescriptorTable getDescriptors() {
+        return descriptors;
     }
 
     public Topology getTopology() {

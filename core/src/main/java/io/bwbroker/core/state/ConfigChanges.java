@@ -6,10 +6,14 @@ import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.config.ConfigEditor;
 import io.bwbroker.core.config.ConfigValidator;
+import io.bwbroker.core.config.Directories;
 import io.bwbroker.core.model.ledger.Disruptions;
-import io.bwbroker.core.model.routing.Topology;
+import io.bwbroker.proto.BootstrapRecord;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.ConfigChangeEntry;
+import io.bwbroker.proto.DescriptorRow;
+import io.bwbroker.proto.Directory;
+import io.bwbroker.proto.DirectoryChange;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.FormerNeighbour;
 import io.bwbroker.proto.LinkUpdate;
@@ -17,6 +21,7 @@ import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.Outage;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -42,8 +47,16 @@ public record ConfigChanges(DomainState state, LeaderLog log, ClockGuard clockGu
 
     /** @throws InvalidInputException if {@code change} does not apply, or leaves a link less capacity than its load */
     public PendingEntry append(String actor, ConfigChange change) {
-
-        ConfigValidator.validateChange(state.getDomainId(), state.getConfig().getMessage(), change);
+        DomainConfig config = state.getConfig().getMessage();
+        String importedId = change.getPutDescriptor().getId();
+        if (state.getConfig().getDescriptors().isLearned(importedId)) {
+            // The operator's file overrules a neighbour's word, whatever serial that has stated.
+            config = ConfigEditor.applyChange(
+                    state.getDomainId(),
+                    config,
+                    ConfigChange.newBuilder().setRemoveDescriptor(importedId).build());
+        }
+        ConfigValidator.validateChange(state.getDomainId(), config, change);
         MaintenanceWindow window = change.getPutMaintenanceWindow();
         switch (change.getChangeCase()) {
             case SET_CAPACITY ->
@@ -62,6 +75,35 @@ public record ConfigChanges(DomainState state, LeaderLog log, ClockGuard clockGu
             default -> {}
         }
         return appendRecord(actor, change, /* skipsDeposit= */ false);
+    }
+
+    /** Appends the first configuration. Its directory may exceed an entry, so the descriptors' rows precede it. */
+    public void appendBootstrap(DomainConfig config) {
+        ConfigValidator.validate(state.getDomainId(), config);
+        List<DescriptorRow> rows = new ArrayList<>();
+        int sizeBytes = 0;
+        for (DescriptorRow row : state.getConfig().getDescriptors().createInitialRows(config.getDirectory())) {
+            rows.add(row);
+            sizeBytes += row.getSerializedSize();
+            if (sizeBytes >= LeaderLog.MAX_BATCH_BYTES) {
+                appendDescriptorRows(rows);
+                rows.clear();
+                sizeBytes = 0;
+            }
+        }
+        appendDescriptorRows(rows);
+        log.append(LogRecord.newBuilder()
+                        .setBootstrap(BootstrapRecord.newBuilder()
+                                .setConfig(Directories.removeOtherDescriptors(state.getDomainId(), config))
+                                .setFeedsReplayed(true)
+                                .setMacKeyHigh(environment.createSecret())
+                                .setMacKeyLow(environment.createSecret())))
+                .markAwaited();
+    }
+
+    private void appendDescriptorRows(List<DescriptorRow> rows) {
+        log.append(LogRecord.newBuilder()
+                .setDirectoryChange(DirectoryChange.newBuilder().addAllRows(rows)));
     }
 
     /** The restored configuration may lack the link of {@code outage}, which then applies once the operator has added that again. */
@@ -91,14 +133,19 @@ public record ConfigChanges(DomainState state, LeaderLog log, ClockGuard clockGu
     /** Returns the former neighbours after {@code change}, or none unless it closes a border. */
     private List<FormerNeighbour> listFormerNeighbours(ConfigChange change) {
         DomainConfig config = state.getConfig().getMessage();
-        Set<String> neighbourIds = state.getConfig().getTopology().getNeighbours(state.getDomainId());
-        if (!change.hasRemoveLink()
-                && !neighbourIds.contains(change.getPutDescriptor().getId())) {
+        if (!change.hasRemoveLink() && !change.hasPutDescriptor()) {
             return List.of();
         }
-        Topology changed = new Topology(
-                ConfigEditor.applyChange(state.getDomainId(), config, change).getDirectory());
-        Set<String> closedIds = Sets.difference(neighbourIds, changed.getNeighbours(state.getDomainId()));
+        Set<String> neighbourIds = Directories.listNeighbours(state.getDomainId(), config.getDirectory());
+        Directory changed =
+                ConfigEditor.applyChange(state.getDomainId(), config, change).getDirectory();
+        return listFormerNeighbours(
+                Sets.difference(neighbourIds, Directories.listNeighbours(state.getDomainId(), changed)));
+    }
+
+    /** Returns the former neighbours once the borders with {@code closedIds} have closed, or none if that is empty. */
+    public List<FormerNeighbour> listFormerNeighbours(Set<String> closedIds) {
+        DomainConfig config = state.getConfig().getMessage();
         long nowS = environment.getDomainTimeMs() / 1000;
         return closedIds.isEmpty()
                 ? List.of()

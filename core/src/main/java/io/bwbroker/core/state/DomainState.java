@@ -31,7 +31,6 @@ public final class DomainState {
     public static final int FORMAT_VERSION = 5;
 
     private final String domainId;
-    private final Consumer<DomainConfig> configListener;
     private final KeyValueStore store;
     private final EventTable events = new EventTable();
     private final StateHeader.Builder header = StateHeader.newBuilder();
@@ -41,12 +40,11 @@ public final class DomainState {
     private final RecentAttemptRecords recentAttemptRecords;
     private final OpenReservations openReservations;
     private final RecordApplier applier;
-    private ActiveConfig config;
+    private final ConfigTable configs;
 
     /** Loads the state from {@code store}. {@code configListener} receives each durable configuration. */
     public DomainState(String domainId, KeyValueStore store, Consumer<DomainConfig> configListener) {
         this.domainId = domainId;
-        this.configListener = configListener;
         StateHeader storedHeader = store.get(Table.HEADER.getFirstKey(), StateHeader.parser());
         this.ledger = new Ledger(store, Objects.requireNonNullElse(storedHeader, StateHeader.getDefaultInstance()));
         this.loads = new LoadTable(ledger);
@@ -64,10 +62,9 @@ public final class DomainState {
                 new RecoveryApplier(header, loads.links, loads.holds));
         this.store = store;
 
-        DomainConfig storedConfig = store.get(Table.CONFIG.getFirstKey(), DomainConfig.parser());
-        config = new ActiveConfig(
-                domainId, Objects.requireNonNullElse(storedConfig, DomainConfig.getDefaultInstance()), loads.links);
-        if (storedHeader != null && storedConfig != null) {
+        configs = new ConfigTable(domainId, store, loads.links, configListener);
+        DomainConfig storedConfig = configs.getActive().getMessage();
+        if (storedHeader != null && storedConfig.hasDirectory()) {
             checkFormatVersion("the store", storedHeader.getFormatVersion());
             header.mergeFrom(storedHeader);
             loads.links.setCapacities(storedConfig);
@@ -81,11 +78,11 @@ public final class DomainState {
     }
 
     public boolean isBootstrapped() {
-        return config.getMessage().hasDirectory();
+        return getConfig().getMessage().hasDirectory();
     }
 
     public ActiveConfig getConfig() {
-        return config;
+        return configs.getActive();
     }
 
     public LinkTable getLinks() {
@@ -211,17 +208,8 @@ public final class DomainState {
         loads.setPendingActions(actions);
     }
 
-    void putConfig(DomainConfig newConfig, Transaction transaction) {
-        ActiveConfig previous = config;
-        activateConfig(config.withMessage(newConfig));
-        transaction.onRollback(() -> activateConfig(previous));
-        transaction.put(Table.CONFIG.getFirstKey(), newConfig);
-        transaction.onDurable(() -> configListener.accept(newConfig));
-    }
-
-    private void activateConfig(ActiveConfig newConfig) {
-        config = newConfig;
-        loads.links.setCapacities(newConfig.getMessage());
+    ConfigTable getConfigTable() {
+        return configs;
     }
 
     private static void checkFormatVersion(String source, int formatVersion) {

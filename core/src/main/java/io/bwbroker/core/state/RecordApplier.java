@@ -2,7 +2,6 @@ package io.bwbroker.core.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
-import io.bwbroker.core.config.ConfigEditor;
 import io.bwbroker.core.model.codec.EncodedAttemptRecord;
 import io.bwbroker.core.model.codec.EncodedMessage;
 import io.bwbroker.core.model.codec.EncodedRelease;
@@ -22,7 +21,6 @@ import io.bwbroker.proto.BootstrapRecord;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.DecisionRecord;
 import io.bwbroker.proto.DelayedEvent;
-import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRecord;
@@ -129,6 +127,8 @@ record RecordApplier(
             case COMPLETE_RESERVATION -> applyCompletion(record.getCompleteReservation(), transaction);
             case BOOTSTRAP -> applyBootstrap(record.getBootstrap(), transaction);
             case CONFIG_CHANGE -> applyConfigChange(record.getConfigChange(), transaction);
+            case DIRECTORY_CHANGE ->
+                state.getConfigTable().applyDirectoryChange(record.getDirectoryChange(), transaction);
             case HORIZON_S -> {
                 header.setHorizonS(record.getHorizonS());
                 transaction.onDurable(() -> loads.moveHorizon(record.getHorizonS()));
@@ -388,21 +388,13 @@ record RecordApplier(
                 .setFeedsReplayed(bootstrap.getFeedsReplayed())
                 .setMacKeyHigh(bootstrap.getMacKeyHigh())
                 .setMacKeyLow(bootstrap.getMacKeyLow());
-        state.putConfig(bootstrap.getConfig(), transaction);
+        state.getConfigTable().applyBootstrap(bootstrap.getConfig(), transaction);
     }
 
     private void applyConfigChange(ConfigChangeEntry entry, Transaction transaction) {
         header.setConfigChangeCount(
                 LedgerWriter.checkNextSeq("config change", entry.getSeq(), header.getConfigChangeCount()));
         transaction.insert(Table.CONFIG_CHANGE.createKey(entry.getSeq()), entry);
-        DomainConfig config =
-                ConfigEditor.applyChange(state.getDomainId(), state.getConfig().getMessage(), entry.getChange());
-        if (entry.getFormerNeighboursCount() > 0) {
-            config = config.toBuilder()
-                    .clearFormerNeighbours()
-                    .addAllFormerNeighbours(entry.getFormerNeighboursList())
-                    .build();
-        }
-        state.putConfig(config, transaction);
+        state.getConfigTable().applyChange(entry, transaction);
     }
 }

@@ -54,7 +54,7 @@ record RecoveryApplier(StateHeader.Builder header, LinkTable links, HoldTable ho
             }
             case DEPOSIT_TRIM -> applyDepositTrim(record.getDepositTrim(), transaction);
             case DEFERRED_RECORD -> applyDeferredRecord(record.getDeferredRecord(), transaction);
-            case VERIFIED_TIME_S, HORIZON_S, RELATIONS_INDEXED -> {}
+            case VERIFIED_TIME_S, HORIZON_S, RELATIONS_INDEXED, DIRECTORY_CHANGE -> {}
             default ->
                 countRecord(
                         record.hasConfigChange()

@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.config.Directories;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Adjustments;
 import io.bwbroker.core.model.ledger.ReleaseStatuses;
@@ -570,7 +571,7 @@ public final class DomainModel {
     }
 
     boolean hasCommitted(DomainConfig expectedConfig) {
-        return configs.contains(expectedConfig);
+        return configs.contains(Directories.removeOtherDescriptors(id, expectedConfig));
     }
 
     public long getChargeCount() {

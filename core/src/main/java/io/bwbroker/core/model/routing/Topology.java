@@ -44,7 +44,7 @@ public final class Topology {
             for (Link link : domain.getLinksList()) {
                 int a = findIndex(link.getA());
                 int b = findIndex(link.getB());
-                if (a >= 0 && b >= 0) {
+                if (a >= 0 && b >= 0 && !directory.getInactiveLinkIdsList().contains(link.getId())) {
                     links.put(link.getId(), new OwnedLink(link, domain.getId()));
                     ownedLinkIds
                             .computeIfAbsent(domain.getId(), _ -> new ArrayList<>())

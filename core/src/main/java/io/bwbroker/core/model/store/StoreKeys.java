@@ -55,6 +55,8 @@ public final class StoreKeys {
         CUSTOMER_EVENT('f'),
         /** One {@code DomainConfig}. */
         CONFIG('g'),
+        /** {@code DescriptorRow} by domain ID. */
+        DESCRIPTOR('b'),
         /** {@code Hold} by seq, until it is resolved. */
         HOLD('h'),
         /** Copies of reservations with an outage. Only format version 2 wrote them, and each goes when its reservation changes. */
