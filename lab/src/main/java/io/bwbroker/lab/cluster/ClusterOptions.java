@@ -64,8 +64,7 @@ final class ClusterOptions {
 
     /** Throws if an option that was given contradicts the existing cluster. */
     void checkConsistency(ClusterDirectory directory) throws IOException {
-        if ((topologyFile != null || preset != null)
-                && !loadFederation().equals(TopologyFile.read(directory.getTopologyFile()))) {
+        if ((topologyFile != null || preset != null) && !hasSameTopology(directory)) {
             throw new CommandException(directory.path() + " holds a cluster with a different topology; omit "
                     + (preset == null ? "--topology" : "--preset") + " to start it, or choose another --dir");
         }
@@ -80,6 +79,13 @@ final class ClusterOptions {
             throw new CommandException(directory.path()
                     + " holds a cluster with other delays; omit their options to start it, or choose another --dir");
         }
+    }
+
+    /** The presets of earlier releases have no delays or risk groups. */
+    private boolean hasSameTopology(ClusterDirectory directory) {
+        Federation existing = TopologyFile.read(directory.getTopologyFile());
+        Federation expected = loadFederation();
+        return existing.equals(expected) || (preset != null && existing.equals(expected.withoutDelaysAndRiskGroups()));
     }
 
     private boolean hasSameDelays(ClusterDirectory directory) {

@@ -104,8 +104,9 @@ public final class TopologyGenerator {
                         createSites(
                                 STUDIO_PREFIX, 2, studioPopularity, best.graph().studioDomains()))
                 .toList();
-        return new Federation(
-                Federation.DEFAULT_CURRENCY, List.of(CUSTOMER), createDomains(best.graph()), createLinks(best), sites);
+        List<Federation.Domain> domains = createDomains(best.graph());
+        List<Federation.Link> links = Geography.addDelaysAndCables(best.graph(), createLinks(best), random);
+        return new Federation(Federation.DEFAULT_CURRENCY, List.of(CUSTOMER), domains, links, sites);
     }
 
     private Candidate createCandidate() {

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +82,28 @@ class TopologyGeneratorTest {
         String text = TopologyFile.format(preset.generateFederation());
 
         assertThat(TopologyFile.parse("preset.json", text)).isEqualTo(preset.generateFederation());
+    }
+
+    @ParameterizedTest
+    @EnumSource(Preset.class)
+    void linksHaveDelaysAndEachBorderHasOneOutsideTheCables(Preset preset) {
+        List<Federation.Link> links = preset.generateFederation().links();
+
+        assertThat(links).allSatisfy(link -> assertThat(link.delayUs()).isBetween(100L, 40_000L));
+        assertThat(links.stream()
+                        .collect(Collectors.groupingBy(link -> List.of(link.a(), link.b())))
+                        .values())
+                .allMatch(border ->
+                        border.stream().anyMatch(link -> link.riskGroups().isEmpty()));
+        assertThat(links.stream()
+                        .filter(link -> !link.riskGroups().isEmpty())
+                        .collect(Collectors.groupingBy(
+                                Federation.Link::riskGroups,
+                                Collectors.mapping(Federation.Link::owner, Collectors.toSet())))
+                        .values())
+                .as("the owners of each cable's links")
+                .hasSizeGreaterThan(1)
+                .anyMatch(owners -> owners.size() > 1);
     }
 
     @Test

@@ -37,6 +37,17 @@ public record Federation(
         return domains.stream().mapToInt(Domain::nodeCount).sum();
     }
 
+    public Federation withoutDelaysAndRiskGroups() {
+        return new Federation(
+                currency,
+                customers,
+                domains,
+                links.stream()
+                        .map(link -> link.withDelayAndRiskGroups(null, List.of()))
+                        .toList(),
+                sites);
+    }
+
     public List<Link> getOwnedLinks(String domainId) {
         return links.stream().filter(link -> link.owner().equals(domainId)).toList();
     }
