@@ -705,14 +705,14 @@ paths:
     patch:
       operationId: setCapacity
       tags: [operator]
-      summary: Change the capacity of a link or site
+      summary: Change the capacity of a link or site, or the delay and risk groups of a link
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/CapacityRequest"}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/LinkChangeRequest"}}}
       responses:
         "200":
           description: The change is durable.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Capacity"}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/LinkChange"}}}
         "404":
           description: The domain has nothing with this ID.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -2100,6 +2100,25 @@ components:
       properties:
         id: {type: string}
         capacity_mbps: {type: integer, format: int64}
+    LinkChangeRequest:
+      type: object
+      additionalProperties: false
+      description: It needs a field. Omitted fields stay.
+      properties:
+        capacity_mbps: {type: integer, format: int64}
+        delay_us: {$ref: "#/components/schemas/LinkDelay"}
+        risk_groups: {type: [array, "null"], maxItems: 32, items: {type: string}, description: "Replaces the list."}
+        clear: {type: [array, "null"], items: {type: string}, description: "Fields to unset: delay_us."}
+    LinkChange:
+      type: object
+      additionalProperties: true
+      description: The values that the request has set.
+      required: [id]
+      properties:
+        id: {type: string}
+        capacity_mbps: {type: integer, format: int64}
+        delay_us: {$ref: "#/components/schemas/LinkDelay"}
+        risk_groups: {$ref: "#/components/schemas/RiskGroups"}
     LinkRequest:
       type: object
       additionalProperties: false

@@ -1,6 +1,7 @@
 package io.bwbroker.cli.booking;
 
 import io.bwbroker.cli.support.Connection;
+import io.bwbroker.cli.support.text.Delays;
 import io.bwbroker.cli.support.text.Formats;
 import io.bwbroker.cli.support.text.TextTable;
 import io.bwbroker.client.Directory;
@@ -34,11 +35,15 @@ public final class DirectoryCommand extends CustomerCommand {
                 .forEach(domain -> domains.addRow(domain.id(), domain.nodes().size(), sitesByDomain.get(domain.id())));
         domains.print(output, "");
         output.println();
-        TextTable links = new TextTable("link", "between", "owner");
+        TextTable links = new TextTable("link", "between", "owner", "delay", "risk groups");
         directory
                 .links()
                 .forEach(link -> links.addRow(
-                        link.id(), link.a() + (link.oneWay() ? " -> " : " <-> ") + link.b(), link.owner()));
+                        link.id(),
+                        link.a() + (link.oneWay() ? " -> " : " <-> ") + link.b(),
+                        link.owner(),
+                        Delays.formatDelay(link.delayUs()),
+                        String.join(" ", link.riskGroups())));
         links.print(output, "");
         output.println();
         output.println("Prices are in " + Formats.escapeControlCharacters(directory.currency()) + ".");

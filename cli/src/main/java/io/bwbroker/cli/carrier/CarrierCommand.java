@@ -88,9 +88,25 @@ public final class CarrierCommand {
             @Parameters(paramLabel = "A", description = "A domain. A or B is this one.") String a,
             @Parameters(paramLabel = "B", description = "The domain at the other end.") String b,
             @Mixin Capacity capacity,
-            @Option(names = "--one-way", description = "Carries traffic only from A to B.") boolean oneWay) {
-        carrier.call("PUT", "links", id, Map.of("a", a, "b", b, "one_way", oneWay, "capacity_mbps", capacity.mbps));
+            @Option(names = "--one-way", description = "Carries traffic only from A to B.") boolean oneWay,
+            @Mixin LinkOptions options) {
+        Map<String, Object> fields = options.createFields(/* isChange= */ false);
+        fields.putAll(Map.of("a", a, "b", b, "one_way", oneWay, "capacity_mbps", capacity.mbps));
+        carrier.call("PUT", "links", id, fields);
         System.out.println("Added link " + id + ". " + DESCRIPTOR_REMINDER);
+    }
+
+    @Command(name = "set-link", description = "Changes a link's delay or risk groups.")
+    void changeLink(
+            @Mixin Carrier carrier,
+            @Parameters(paramLabel = "ID", description = "The link.") String id,
+            @Mixin LinkOptions options) {
+        Map<String, Object> fields = options.createFields(/* isChange= */ true);
+        if (fields.isEmpty()) {
+            throw new CommandException("--delay or --risk-group is required");
+        }
+        carrier.call("PATCH", "links", id, fields);
+        System.out.println("Changed link " + id + ". " + DESCRIPTOR_REMINDER);
     }
 
     @Command(name = "add-site", description = "Adds a site and its access link.")

@@ -78,6 +78,9 @@ class TopologyFileTest {
             400000              | '"400000"'            | links[0] (l001).capacity_mbps   | must be an integer
             400000              | 99999999999999999999  | links[0] (l001).capacity_mbps   | must be from 0
             one_way: true       | oneway: true          | links[0] (l001).oneway          | is not a known field
+            one_way: true       | delay_us: -1          | links[0] (l001)                 | delay_us
+            one_way: true       | risk_groups: [a, a]   | links[0] (l001)                 | a occurs twice
+            one_way: true       | risk_groups: sea      | links[0] (l001).risk_groups     | must be an array
             nodes: 3            | nodes: 0              | domains[0] (d01).nodes          | from 1 to 7
             nodes: 7            | nodes: 8              | domains[2] (d03).nodes          | from 1 to 7
             nodes: 1,           | nodes: 1, nodes: 2,   | line 8                          | Duplicate field

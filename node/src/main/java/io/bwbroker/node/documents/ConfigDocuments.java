@@ -10,6 +10,7 @@ import io.bwbroker.proto.Credential;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.Link;
+import io.bwbroker.proto.LinkUpdate;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.NodeAddress;
 import java.io.IOException;
@@ -53,6 +54,19 @@ public final class ConfigDocuments {
             }
         }
         json.writeEndArray();
+    }
+
+    public static void writeLinkUpdate(JsonGenerator json, LinkUpdate update) throws IOException {
+        json.writeStringField("id", update.getId());
+        if (update.hasCapacityMbps()) {
+            json.writeNumberField("capacity_mbps", update.getCapacityMbps());
+        }
+        if (update.hasDelayUs()) {
+            json.writeNumberField("delay_us", update.getDelayUs());
+        }
+        if (update.hasRiskGroups()) {
+            Json.writeStrings(json, "risk_groups", update.getRiskGroups().getNamesList());
+        }
     }
 
     public static void writeWindow(JsonGenerator json, MaintenanceWindow window) throws IOException {

@@ -5,6 +5,8 @@ import io.bwbroker.proto.AddLink;
 import io.bwbroker.proto.Credential;
 import io.bwbroker.proto.Link;
 import io.bwbroker.proto.LinkCapacity;
+import io.bwbroker.proto.LinkUpdate;
+import io.bwbroker.proto.LinkUpdateOrBuilder;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.NodeAddress;
 import java.util.List;
@@ -21,6 +23,33 @@ public final class ConfigRequests {
                         .getField("capacity_mbps")
                         .getLong())
                 .build();
+    }
+
+    public static LinkUpdate parseLinkUpdate(String id, byte[] bytes) {
+        JsonReader body = JsonReader.parseBody(bytes, List.of("capacity_mbps", "delay_us", "risk_groups", "clear"));
+        LinkUpdate.Builder update = LinkUpdate.newBuilder().setId(id);
+        if (body.getField("delay_us").isPresent()) {
+            update.setDelayUs(body.getField("delay_us").getLong());
+        }
+        if (body.getField("risk_groups").isPresent()) {
+            update.getRiskGroupsBuilder()
+                    .addAllNames(body.getField("risk_groups").getStrings());
+        }
+        JsonReader cleared = body.getField("clear");
+        for (String name : cleared.isPresent() ? cleared.getStrings() : List.<String>of()) {
+            if (!name.equals("delay_us") || update.hasDelayUs()) {
+                throw cleared.createError("may name only delay_us, and only without a value of that");
+            }
+            update.setClearsDelay(true);
+        }
+        if (body.getField("capacity_mbps").isPresent() || !changesDescriptor(update)) {
+            update.setCapacityMbps(body.getField("capacity_mbps").getLong());
+        }
+        return update.build();
+    }
+
+    public static boolean changesDescriptor(LinkUpdateOrBuilder update) {
+        return update.hasDelayUs() || update.getClearsDelay() || update.hasRiskGroups();
     }
 
     public static AddLink parseLink(String id, byte[] bytes) {

@@ -26,6 +26,7 @@ import io.bwbroker.proto.Credential;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.LinkCapacity;
+import io.bwbroker.proto.LinkUpdate;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.NodeAddress;
 import io.bwbroker.proto.Terms;
@@ -59,7 +60,7 @@ public final class ConfigRoutes {
     public void addTo(RouteTable routes) {
         routes.add(createRoute("GET", "terms", call -> sendPart(call, ConfigRoutes::exportTerms)));
         routes.add(createRoute("GET", "descriptor", call -> sendPart(call, this::exportDescriptor)));
-        routes.add(createEditRoute("PATCH", "links/{id}", ConfigRoutes::setCapacity));
+        routes.add(createEditRoute("PATCH", "links/{id}", ConfigRoutes::updateLink));
         routes.add(createEditRoute("PUT", "links/{id}", ConfigRoutes::addLink));
         routes.add(createEditRoute("PUT", "sites/{id}", ConfigRoutes::addSite));
         routes.add(createRemovalRoute("links/{id}", ConfigChange.Builder::setRemoveLink));
@@ -142,11 +143,16 @@ public final class ConfigRoutes {
                 .build();
     }
 
-    private static Edit setCapacity(ApiCall call) {
-        LinkCapacity capacity = ConfigRequests.parseCapacity(call.getParameter(), call.getBody());
-        return new Edit(
-                ConfigChange.newBuilder().setSetCapacity(capacity),
-                describeCapacity(capacity.getId(), capacity.getCapacityMbps()));
+    /** A change of the capacity alone also applies to a site, and leaves the descriptor as it is. */
+    private static Edit updateLink(ApiCall call) {
+        LinkUpdate update = ConfigRequests.parseLinkUpdate(call.getParameter(), call.getBody());
+        ConfigChange.Builder change = ConfigChange.newBuilder();
+        if (ConfigRequests.changesDescriptor(update)) {
+            change.setUpdateLink(update);
+        } else {
+            change.getSetCapacityBuilder().setId(update.getId()).setCapacityMbps(update.getCapacityMbps());
+        }
+        return new Edit(change, Response.createJson(200, json -> ConfigDocuments.writeLinkUpdate(json, update)));
     }
 
     private static Edit addLink(ApiCall call) {

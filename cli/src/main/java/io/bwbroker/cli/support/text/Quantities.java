@@ -53,6 +53,11 @@ public final class Quantities {
         if (!number.matches("[\\d.,]+")) {
             throw new InvalidValueException("is not an amount in %s, such as 250.00", currency);
         }
+        return parseAmountAsMicros(normalizeNumber(number, decimalSeparator));
+    }
+
+    /** Returns {@code number}, which has digits and separators, with a decimal point and without groups of thousands. */
+    static String normalizeNumber(String number, @Nullable Character decimalSeparator) throws InvalidValueException {
         Character separator = MAYBE_GROUPED.matcher(number).matches()
                 ? decimalSeparator
                 : findDecimalSeparator(number).orElse('.');
@@ -62,7 +67,7 @@ public final class Quantities {
         }
         String grouping = separator == '.' ? "," : ".";
         boolean grouped = number.matches("\\d{1,3}([%s]\\d{3})+([%s]\\d+)?".formatted(grouping, separator));
-        return parseAmountAsMicros((grouped ? number.replace(grouping, "") : number).replace(',', '.'));
+        return (grouped ? number.replace(grouping, "") : number).replace(',', '.');
     }
 
     /** Returns the decimal separator that {@code number} proves: {@code 99,50} and {@code 1.250.000} a comma, and {@code 2,000} none. */
@@ -122,7 +127,7 @@ public final class Quantities {
         return value;
     }
 
-    private static long parseScaled(String text, int decimalCount) throws InvalidValueException {
+    static long parseScaled(String text, int decimalCount) throws InvalidValueException {
         if (!text.matches("\\+?(\\d{1,20}\\.?\\d{0,20}|\\.\\d{1,20})([eE][+-]?\\d{1,2})?")) {
             throw new InvalidValueException("is not a positive number such as 6 or 2.5");
         }
