@@ -1250,7 +1250,7 @@ components:
             bandwidth. Racing extensions wait for each other, and get 503 after 5 s.
         diverse_from:
           type: string
-          description: "A request ID. Avoids the inter-domain links and transit domains of that reservation. 400 after the DELETE of its feed."
+          description: "A request ID. Avoids the inter-domain links, risk groups and transit domains of that reservation. 400 after the DELETE of its feed."
         diverse_from_path:
           type: [array, "null"]
           items: {type: string}
@@ -1267,6 +1267,10 @@ components:
             Omitted fields are inherited, and start alone keeps the duration. A running reservation is replaced from now.
         labels: {$ref: "#/components/schemas/Labels"}
         reroute_percent: {$ref: "#/components/schemas/ReroutePercent"}
+        optimize: {$ref: "#/components/schemas/Optimize"}
+        max_delay_us: {$ref: "#/components/schemas/MaxDelay"}
+        max_delay_difference_us: {$ref: "#/components/schemas/MaxDelayDifference"}
+        exclude_domains: {type: [array, "null"], items: {type: string}, description: "Up to 256 domains that the path must avoid. In a replacement, an empty list clears the feed's."}
         alternatives: {type: boolean, description: "Only in a quote. If capacity is lacking, reports what would fit."}
     Labels:
       type: object
@@ -1310,6 +1314,10 @@ components:
         diverse_from_path: {type: [array, "null"], items: {type: string}}
         protectable: {type: boolean}
         reroute_percent: {$ref: "#/components/schemas/ReroutePercent"}
+        optimize: {$ref: "#/components/schemas/Optimize"}
+        max_delay_us: {$ref: "#/components/schemas/MaxDelay"}
+        max_delay_difference_us: {$ref: "#/components/schemas/MaxDelayDifference"}
+        exclude_domains: {type: [array, "null"], items: {type: string}}
         replaces: {type: string}
         labels: {$ref: "#/components/schemas/Labels"}
     Group:
@@ -1329,6 +1337,24 @@ components:
     ReroutePercent:
       type: integer
       description: How much more than the booked price an automatic reroute may cost, from 0 to 10,000.
+    Optimize:
+      type: string
+      enum: [hops, price, delay]
+      description: |
+        hops, the default: the cheapest route with the fewest domains. price: the cheapest of all. delay: the fastest. It belongs to the
+        feed, as do the limits on its routes. A revision that changes it routes the feed again.
+    MaxDelay:
+      type: integer
+      format: int64
+      description: The limit on the sum of the path's delays, in microseconds. A link without a delay does not meet it.
+    MaxDelayDifference:
+      type: integer
+      format: int64
+      description: The limit on the difference between the delays of a feed's legs, in microseconds.
+    PathDelay:
+      type: integer
+      format: int64
+      description: If confirmed or available, and every link of the path has a delay, their present sum in microseconds.
     Role: {type: string, enum: [primary, backup]}
     FeedState: {type: string, enum: [scheduled, active, ended, released]}
     Feed:
@@ -1368,6 +1394,10 @@ components:
         uncertain: {type: boolean, description: "Only in a listing: a commit that continues the feed, or that a recovery repeats, is under way."}
         max_price_micros: {type: integer, format: int64}
         reroute_percent: {$ref: "#/components/schemas/ReroutePercent"}
+        optimize: {$ref: "#/components/schemas/Optimize"}
+        max_delay_us: {$ref: "#/components/schemas/MaxDelay"}
+        max_delay_difference_us: {$ref: "#/components/schemas/MaxDelayDifference"}
+        exclude_domains: {type: array, items: {type: string}}
         labels: {$ref: "#/components/schemas/Labels"}
         retained_labels: {$ref: "#/components/schemas/Labels", description: "The book. labels that a replacement of all labels has removed. They keep the feed in its schedule."}
         removed_labels:
@@ -1409,6 +1439,10 @@ components:
         labels: {type: [object, "null"], additionalProperties: {type: string}, description: "Replaces all labels."}
         max_price_micros: {type: integer, format: int64, description: "Limits each reservation, from this revision on."}
         reroute_percent: {$ref: "#/components/schemas/ReroutePercent"}
+        optimize: {$ref: "#/components/schemas/Optimize"}
+        max_delay_us: {$ref: "#/components/schemas/MaxDelay"}
+        max_delay_difference_us: {$ref: "#/components/schemas/MaxDelayDifference"}
+        exclude_domains: {type: [array, "null"], items: {type: string}, description: "Replaces the list. An empty one clears it."}
         max_total_micros: {type: integer, format: int64, description: "Limits the sum of the totals of this revision's new reservations."}
         max_cost_micros: {$ref: "#/components/schemas/MaxCost"}
         expected_paths: {type: [array, "null"], items: {type: array, items: {type: string}}, description: "The path of each new reservation, in the order of the quote. Later changes may leave them."}
@@ -1421,7 +1455,9 @@ components:
         clear:
           type: [array, "null"]
           items: {type: string}
-          description: "Fields to unset: path, backup_source, backup_destination, backup_mbps, max_price_micros, reroute_percent."
+          description: >-
+            Fields to unset: path, backup_source, backup_destination, backup_mbps, max_price_micros, reroute_percent, optimize,
+            max_delay_us, max_delay_difference_us, exclude_domains.
     GroupRevision:
       type: object
       additionalProperties: false
@@ -1445,6 +1481,10 @@ components:
         labels: {type: [object, "null"], additionalProperties: {type: string}}
         max_price_micros: {type: integer, format: int64}
         reroute_percent: {$ref: "#/components/schemas/ReroutePercent"}
+        optimize: {$ref: "#/components/schemas/Optimize"}
+        max_delay_us: {$ref: "#/components/schemas/MaxDelay"}
+        max_delay_difference_us: {$ref: "#/components/schemas/MaxDelayDifference"}
+        exclude_domains: {type: [array, "null"], items: {type: string}}
         max_total_micros: {type: integer, format: int64}
         max_cost_micros: {$ref: "#/components/schemas/MaxCost"}
         expected_paths: {type: [array, "null"], items: {type: array, items: {type: string}}, description: "The path of each new reservation, in the order of the quote. Later changes may leave them."}
@@ -1501,6 +1541,7 @@ components:
         start: {$ref: "#/components/schemas/Time"}
         end: {$ref: "#/components/schemas/Time"}
         path: {type: array, items: {type: string}, description: "Empty while pending."}
+        delay_us: {$ref: "#/components/schemas/PathDelay"}
         hops:
           type: array
           items: {$ref: "#/components/schemas/Hop"}
@@ -1582,6 +1623,7 @@ components:
         start: {$ref: "#/components/schemas/Time"}
         end: {$ref: "#/components/schemas/Time"}
         path: {type: array, items: {type: string}}
+        delay_us: {$ref: "#/components/schemas/PathDelay"}
         hops: {type: array, items: {$ref: "#/components/schemas/Hop"}, description: "In path order."}
         total_micros: {type: integer, format: int64, description: "0 unless confirmed or available."}
         refusal: {$ref: "#/components/schemas/Refusal"}

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param netMicros all charges less all credits, those of released reservations included
  * @param changedBy the ID of the customer's last request, revision or group that changed the feed; a reroute keeps it
  * @param bookedCount the number of reservations whose release has not begun; null if the origin does not report it
- * @param leftBehind the request IDs of those {@code reservations} that do not match the feed's sites, bandwidth or interval
+ * @param leftBehind the request IDs of those {@code reservations} that do not match the feed's sites, bandwidth, interval or route options
  * @param reservations those that are not released, by role and then by start
  * @param uncertain in a listing: a commit that continues the feed, or that a recovery repeats, is in progress
  */
@@ -48,6 +48,10 @@ public record Feed(
         List<String> path,
         @Nullable Long maxPriceMicros,
         @Nullable Integer reroutePercent,
+        RouteOptions.@Nullable Objective optimize,
+        @Nullable Long maxDelayUs,
+        @Nullable Long maxDelayDifferenceUs,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> excludeDomains,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> labels,
         @Nullable Map<String, String> retainedLabels,
         @Nullable Map<String, Instant> removedLabels,
@@ -69,6 +73,11 @@ public record Feed(
         Map<String, String> merged = new HashMap<>(retainedLabels);
         merged.putAll(labels);
         return merged;
+    }
+
+    @JsonIgnore
+    public RouteOptions getRouteOptions() {
+        return new RouteOptions(optimize, maxDelayUs, maxDelayDifferenceUs, excludeDomains);
     }
 
     @JsonIgnore

@@ -95,6 +95,26 @@ public final class FeedRevision {
         return withField("reroute_percent", reroutePercent);
     }
 
+    /** A change routes the feed again. With null, it has the default. */
+    public FeedRevision withOptimize(RouteOptions.@Nullable Objective objective) {
+        return withField("optimize", objective);
+    }
+
+    /** Moves the legs that exceed the limit, or else is refused. Null removes it. */
+    public FeedRevision withMaxDelayUs(@Nullable Long delayUs) {
+        return withField("max_delay_us", delayUs);
+    }
+
+    /** As {@link #withMaxDelayUs}, for the difference between the legs. */
+    public FeedRevision withMaxDelayDifferenceUs(@Nullable Long differenceUs) {
+        return withField("max_delay_difference_us", differenceUs);
+    }
+
+    /** As {@link #withMaxDelayUs}. It replaces the list, and an empty one removes it. */
+    public FeedRevision withExcludeDomains(List<String> domainIds) {
+        return withField("exclude_domains", domainIds.isEmpty() ? null : domainIds);
+    }
+
     /** Limits this revision alone: the sum of the prices of its new reservations, which is {@link Quote#totalMicros}. */
     public FeedRevision withMaxTotalMicros(long maxTotalMicros) {
         return withField("max_total_micros", maxTotalMicros);

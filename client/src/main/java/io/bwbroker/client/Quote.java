@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a request would get now. A quote holds no capacity and fixes no price.
  *
+ * @param delayUs as in {@link Reservation}
  * @param replacedCreditMicros the credit for the reservation that the request replaces
  * @param termsDigest identifies the refund tiers of {@code hops}
  * @param reservations in the quote of a revision: a quote with a {@code role} for each reservation that it would buy
@@ -17,6 +18,7 @@ public record Quote(
         boolean available,
         Instant start,
         List<String> path,
+        @Nullable Long delayUs,
         List<Hop> hops,
         @Nullable Long totalMicros,
         @Nullable Refusal refusal,

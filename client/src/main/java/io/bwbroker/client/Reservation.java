@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param reservationId {@code ORIGIN/CUSTOMER/REQUEST_ID}
  * @param state "scheduled", "active", "impaired", "ended", "releasing" or "released"; null unless
  *     confirmed
+ * @param delayUs the sum of the delays of the path's links; null unless it is confirmed and each link has one
  * @param creditMicrosByDomain null until a release has begun, as is their sum {@code creditMicros}
  * @param presumedDomains those whose credit was set without their answer, as beyond a written-off carrier; the amounts are final
  * @param earlierRefusals the refusals that the origin routed around
@@ -39,6 +40,7 @@ public record Reservation(
         Instant start,
         Instant end,
         List<String> path,
+        @Nullable Long delayUs,
         List<Hop> hops,
         @Nullable Long totalMicros,
         @Nullable Long creditMicros,

@@ -31,7 +31,13 @@ public record ReservationRequest(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
         List<String> expectedPath,
 
-        @Nullable String expectedTermsDigest) {
+        @Nullable String expectedTermsDigest,
+        RouteOptions.@Nullable Objective optimize,
+        @Nullable Long maxDelayUs,
+        @Nullable Long maxDelayDifferenceUs,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
+        List<String> excludeDomains) {
 
     /** Begins a request between two sites. It needs a {@code duration} or an {@code end}. */
     public static Builder between(String source, String destination, long mbps) {
@@ -75,7 +81,11 @@ public record ReservationRequest(
                 reroutePercent,
                 maxCostMicros,
                 expectedPath,
-                expectedTermsDigest);
+                expectedTermsDigest,
+                optimize,
+                maxDelayUs,
+                maxDelayDifferenceUs,
+                excludeDomains);
     }
 
     /** Each setter takes null for "not set". */
@@ -98,6 +108,8 @@ public record ReservationRequest(
         private @Nullable String replaces;
         private @Nullable Map<String, String> labels;
         private @Nullable Integer reroutePercent;
+
+        private RouteOptions routeOptions = RouteOptions.NONE;
 
         private Builder() {}
 
@@ -161,7 +173,13 @@ public record ReservationRequest(
             return this;
         }
 
-        /** Avoids the inter-domain links and transit domains of the reservation {@code requestId}. */
+        /** The options stay with the feed. An extension, replacement or backup inherits those that it does not set. */
+        public Builder routeOptions(@Nullable RouteOptions options) {
+            routeOptions = options == null ? RouteOptions.NONE : options;
+            return this;
+        }
+
+        /** Avoids the inter-domain links, risk groups and transit domains of the reservation {@code requestId}. */
         public Builder diverseFrom(@Nullable String requestId) {
             this.diverseFrom = requestId;
             return this;
@@ -217,7 +235,11 @@ public record ReservationRequest(
                     reroutePercent,
                     maxCostMicros,
                     expectedPath,
-                    expectedTermsDigest);
+                    expectedTermsDigest,
+                    routeOptions.optimize(),
+                    routeOptions.maxDelayUs(),
+                    routeOptions.maxDelayDifferenceUs(),
+                    routeOptions.excludeDomains());
         }
     }
 }

@@ -2,6 +2,7 @@ package io.bwbroker.core.migration;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import io.bwbroker.core.model.feed.DiverseRoutes;
 import io.bwbroker.core.model.feed.FeedEditor;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.RecoveredIntents;
@@ -68,7 +69,7 @@ public final class FeedReplay {
                     // afa51d9 begins the release of a reservation before its replacement is confirmed.
                     FeedEditor editor = new FeedEditor(feed);
                     feed.reservations().forEach(member -> editor.putReservation(getAssigned(member)));
-                    return editor.buildState();
+                    return editor.buildState(DiverseRoutes.NO_RISK_GROUPS);
                 })
                 .toList();
     }
@@ -142,13 +143,13 @@ public final class FeedReplay {
         if (member.hasIntent()) {
             new RecoveredIntents(editor).applyMemberIntent(member);
         }
-        putFeed(editor.addMember(member, old).buildState());
+        putFeed(editor.addMember(member, old).buildState(DiverseRoutes.NO_RISK_GROUPS));
     }
 
     private void applyRelease(Reservation released) {
         putFeed(new FeedEditor(Objects.requireNonNull(feedsById.get(Reservations.getFeedId(released))))
                 .addRelease(released)
-                .buildState());
+                .buildState(DiverseRoutes.NO_RISK_GROUPS));
     }
 
     private void putFeed(FeedState feed) {

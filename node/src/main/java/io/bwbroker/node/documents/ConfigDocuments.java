@@ -39,7 +39,9 @@ public final class ConfigDocuments {
                 if (link.hasDelayUs()) {
                     json.writeNumberField("delay_us", link.getDelayUs());
                 }
-                Json.writeStrings(json, "risk_groups", link.getRiskGroupsList());
+                if (link.getRiskGroupsCount() > 0) {
+                    Json.writeStrings(json, "risk_groups", link.getRiskGroupsList());
+                }
                 json.writeEndObject();
             }
         }

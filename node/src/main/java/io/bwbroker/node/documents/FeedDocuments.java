@@ -24,11 +24,12 @@ import java.util.TreeMap;
 public final class FeedDocuments {
     private FeedDocuments() {}
 
-    public static void writeFeed(JsonGenerator json, String origin, FeedState state, long nowS) throws IOException {
+    public static void writeFeed(JsonGenerator json, DocumentContext context, FeedState state) throws IOException {
+        long nowS = context.nowS();
         Feed feed = state.feed();
         FeedIntent intent = feed.getIntent();
         json.writeStringField("feed_id", feed.getFeedId());
-        json.writeStringField("origin", origin);
+        json.writeStringField("origin", context.origin());
         writeLeg(json, "", intent.getPrimary());
         Json.writeTime(json, "start", intent.getStartS());
         Json.writeTime(json, "end", intent.getEndS());
@@ -53,6 +54,7 @@ public final class FeedDocuments {
         if (feed.hasReroutePercent()) {
             json.writeNumberField("reroute_percent", feed.getReroutePercent());
         }
+        RouteOptionFields.writeOptions(json, feed.getRouteOptions());
         ReservationDocuments.writeLabels(json, "labels", FeedLabels.getLabels(feed));
         if (!FeedLabels.getRetainedLabels(feed).isEmpty()) {
             ReservationDocuments.writeLabels(json, "retained_labels", FeedLabels.getRetainedLabels(feed));
@@ -65,7 +67,8 @@ public final class FeedDocuments {
             json.writeEndObject();
         }
         json.writeStringField("state", state.getState(nowS));
-        json.writeStringField("health", state.getHealth(nowS).name().toLowerCase(Locale.ROOT));
+        json.writeStringField(
+                "health", state.getHealth(context.topology(), nowS).name().toLowerCase(Locale.ROOT));
         json.writeNumberField("net_micros", state.getNetMicros());
         json.writeStringField("changed_by", feed.getChangedBy());
         json.writeNumberField("booked_count", state.listBooked().size());
@@ -73,7 +76,7 @@ public final class FeedDocuments {
         Json.writeStrings(
                 json,
                 "left_behind",
-                state.listLeftBehind(nowS).stream()
+                state.listLeftBehind(context.topology(), nowS).stream()
                         .map(Reservation::getRequestId)
                         .toList());
         Json.writeObjects(
@@ -82,21 +85,20 @@ public final class FeedDocuments {
                 state.reservations().stream()
                         .filter(member -> member.getPhase() != Reservation.Phase.RELEASED)
                         .toList(),
-                (_, member) -> ReservationDocuments.writeReservation(json, origin, state.addLists(member), nowS));
+                (_, member) -> ReservationDocuments.writeReservation(json, context, state.addLists(member)));
     }
 
-    public static void writeRevision(JsonGenerator json, String origin, GroupStatus revision, long nowS)
+    public static void writeRevision(JsonGenerator json, DocumentContext context, GroupStatus revision)
             throws IOException {
-        ReservationDocuments.writeOutcome(json, origin, revision);
+        ReservationDocuments.writeOutcome(json, context.origin(), revision);
         if (revision.getFeedsCount() > 0) {
             json.writeFieldName("feed");
-            Json.writeObject(
-                    json, revision.getFeeds(0), (_, feed) -> writeFeed(json, origin, new FeedState(feed), nowS));
+            Json.writeObject(json, revision.getFeeds(0), (_, feed) -> writeFeed(json, context, new FeedState(feed)));
         }
     }
 
     /** {@code quote} has the revised intent, and the quotes of the new reservations up to the first that is refused. */
-    public static void writeQuote(JsonGenerator json, FeedStatus quote) throws IOException {
+    public static void writeQuote(JsonGenerator json, DocumentContext context, FeedStatus quote) throws IOException {
         List<Reservation> members = quote.getReservationsList();
         FeedIntent intent = quote.getFeed().getIntent();
         Reservation.Builder sum = Reservation.newBuilder().setPhase(Reservation.Phase.CONFIRMED);
@@ -116,6 +118,7 @@ public final class FeedDocuments {
         }
         ReservationDocuments.writeQuote(
                 json,
+                context,
                 sum.setSource(intent.getPrimary().getSource())
                         .setDestination(intent.getPrimary().getDestination())
                         .setMbps(intent.getPrimary().getMbps())
@@ -123,7 +126,7 @@ public final class FeedDocuments {
                         .setEndS(intent.getEndS())
                         .build());
         Json.writeObjects(json, "reservations", members, (_, member) -> {
-            ReservationDocuments.writeQuote(json, member);
+            ReservationDocuments.writeQuote(json, context, member);
             ReservationDocuments.writeRole(json, member);
         });
     }

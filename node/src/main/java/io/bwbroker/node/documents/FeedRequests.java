@@ -25,6 +25,10 @@ public final class FeedRequests {
             "labels",
             "max_price_micros",
             "reroute_percent",
+            RouteOptionFields.OPTIMIZE,
+            RouteOptionFields.MAX_DELAY,
+            RouteOptionFields.MAX_DELAY_DIFFERENCE,
+            RouteOptionFields.EXCLUDE_DOMAINS,
             "max_total_micros",
             "max_cost_micros",
             "expected_changed_by",
@@ -95,6 +99,11 @@ public final class FeedRequests {
             case "revision_id" -> revision.setRevisionId(field.getString());
             case "release" -> revision.setRelease(field.getBoolean());
             case "clear" -> revision.addAllClearedFields(new TreeSet<>(field.getStrings()));
+            case RouteOptionFields.OPTIMIZE,
+                    RouteOptionFields.MAX_DELAY,
+                    RouteOptionFields.MAX_DELAY_DIFFERENCE,
+                    RouteOptionFields.EXCLUDE_DOMAINS ->
+                RouteOptionFields.copyField(name, field, revision.getRouteOptionsBuilder());
             default -> throw new IllegalStateException("FIELDS has a name without a case: " + name);
         }
     }

@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -67,10 +68,12 @@ public final class ReservationDocuments {
         return reason.name().toLowerCase(Locale.ROOT);
     }
 
-    public static void writeReservation(JsonGenerator json, String origin, Reservation reservation, long nowS)
+    public static void writeReservation(JsonGenerator json, DocumentContext context, Reservation reservation)
             throws IOException {
+        long nowS = context.nowS();
         json.writeStringField(
-                "reservation_id", origin + '/' + reservation.getCustomer() + '/' + reservation.getRequestId());
+                "reservation_id",
+                context.origin() + '/' + reservation.getCustomer() + '/' + reservation.getRequestId());
         json.writeStringField("request_id", reservation.getRequestId());
         json.writeStringField("outcome", getOutcome(reservation));
         Json.writeUnlessEmpty(json, "state", getState(reservation, nowS));
@@ -79,7 +82,7 @@ public final class ReservationDocuments {
         } else if (reservation.getPhase() == Phase.COMMITTING) {
             json.writeBooleanField("uncertain", true);
         }
-        writeNegotiation(json, reservation);
+        writeNegotiation(json, context, reservation);
         if (reservation.getPhase() == Phase.RELEASING || reservation.getPhase() == Phase.RELEASED) {
             writeCredits(json, List.of(reservation));
             writePresumedDomains(json, reservation);
@@ -140,9 +143,9 @@ public final class ReservationDocuments {
         json.writeEndObject();
     }
 
-    public static void writeQuote(JsonGenerator json, Reservation quote) throws IOException {
+    public static void writeQuote(JsonGenerator json, DocumentContext context, Reservation quote) throws IOException {
         json.writeBooleanField("available", quote.getPhase() == Phase.CONFIRMED);
-        writeNegotiation(json, quote);
+        writeNegotiation(json, context, quote);
         if (quote.getPhase() == Phase.CONFIRMED) {
             long digest = RefundTerms.computeDigest(
                     quote.getHopsList().stream().map(Hop::getOffer).toList());
@@ -175,14 +178,14 @@ public final class ReservationDocuments {
         return outcomes.contains(PENDING) ? PENDING : outcomes.contains(REFUSED) ? REFUSED : CONFIRMED;
     }
 
-    public static void writeGroup(JsonGenerator json, String origin, GroupStatus group, long nowS) throws IOException {
+    public static void writeGroup(JsonGenerator json, DocumentContext context, GroupStatus group) throws IOException {
         json.writeStringField("group_id", group.getGroupId());
-        writeOutcome(json, origin, group);
+        writeOutcome(json, context.origin(), group);
         Json.writeObjects(
                 json,
                 "reservations",
                 group.getReservationsList(),
-                (_, member) -> writeReservation(json, origin, member, nowS));
+                (_, member) -> writeReservation(json, context, member));
         List<FeedStatus> feeds = group.getFeedsList().stream()
                 .filter(feed -> feed.getFeed().hasIntent())
                 .toList();
@@ -197,10 +200,7 @@ public final class ReservationDocuments {
         }
         if (!feeds.isEmpty()) {
             Json.writeObjects(
-                    json,
-                    "feeds",
-                    feeds,
-                    (_, feed) -> FeedDocuments.writeFeed(json, origin, new FeedState(feed), nowS));
+                    json, "feeds", feeds, (_, feed) -> FeedDocuments.writeFeed(json, context, new FeedState(feed)));
         }
     }
 
@@ -260,7 +260,8 @@ public final class ReservationDocuments {
         }
     }
 
-    private static void writeNegotiation(JsonGenerator json, Reservation reservation) throws IOException {
+    private static void writeNegotiation(JsonGenerator json, DocumentContext context, Reservation reservation)
+            throws IOException {
         String outcome = getOutcome(reservation);
         boolean pending = outcome.equals(PENDING);
         boolean confirmed = outcome.equals(CONFIRMED);
@@ -276,6 +277,12 @@ public final class ReservationDocuments {
                 pending ? List.of() : reservation.getHopsList(),
                 (_, hop) -> writeHop(json, hop, confirmed));
         json.writeNumberField("total_micros", confirmed ? reservation.getTotalMicros() : 0);
+        if (confirmed && reservation.getHopsCount() > 0) {
+            OptionalLong delayUs = context.topology().findDelayUs(reservation.getPathList());
+            if (delayUs.isPresent()) {
+                json.writeNumberField("delay_us", delayUs.getAsLong());
+            }
+        }
         if (outcome.equals(REFUSED)) {
             json.writeFieldName("refusal");
             Json.writeObject(json, reservation.getRefusal(), ReservationDocuments::writeRefusal);

@@ -31,6 +31,10 @@ public final class ReservationRequests {
             "replaces",
             "labels",
             "reroute_percent",
+            RouteOptionFields.OPTIMIZE,
+            RouteOptionFields.MAX_DELAY,
+            RouteOptionFields.MAX_DELAY_DIFFERENCE,
+            RouteOptionFields.EXCLUDE_DOMAINS,
             "alternatives");
     private static final List<String> MEMBER_FIELDS = Stream.concat(
                     FIELDS.stream(), Stream.of("max_cost_micros", "expected_path", "expected_terms_digest"))
@@ -132,6 +136,11 @@ public final class ReservationRequests {
             case "reroute_percent" -> request.setReroutePercent(getReroutePercent(field));
             case "alternatives" -> request.setAlternatives(field.getBoolean());
             case "request_id" -> {} // parseGroup reads it.
+            case RouteOptionFields.OPTIMIZE,
+                    RouteOptionFields.MAX_DELAY,
+                    RouteOptionFields.MAX_DELAY_DIFFERENCE,
+                    RouteOptionFields.EXCLUDE_DOMAINS ->
+                RouteOptionFields.copyField(name, field, request.getRouteOptionsBuilder());
             default -> throw new IllegalStateException("FIELDS has a name without a case: " + name);
         }
     }

@@ -5,6 +5,7 @@ import static io.bwbroker.node.http.Route.Access.CUSTOMER;
 import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.node.documents.DocumentContext;
 import io.bwbroker.node.documents.FeedDocuments;
 import io.bwbroker.node.documents.FeedRequests;
 import io.bwbroker.node.documents.ReservationDocuments;
@@ -75,8 +76,10 @@ record FeedRoutes(String domain, BrokerService broker) {
     private void quoteRevision(ApiCall call, FeedRevision revision) {
         String feedId = call.getParameter();
         call.<FeedStatus>callBroker(
-                callback -> broker.quoteRevision(getCustomer(call), feedId, revision, callback),
-                quote -> call.respondJson(200, json -> FeedDocuments.writeQuote(json, quote)));
+                callback -> broker.quoteRevision(getCustomer(call), feedId, revision, callback), quote -> {
+                    DocumentContext context = DocumentContext.create(domain, broker.getLocalView());
+                    call.respondJson(200, json -> FeedDocuments.writeQuote(json, context, quote));
+                });
     }
 
     private void putRevision(ApiCall call, FeedRevision revision) {
@@ -97,12 +100,12 @@ record FeedRoutes(String domain, BrokerService broker) {
     }
 
     private void sendFeed(ApiCall call, int status, FeedStatus feed) {
-        long nowS = broker.getLocalView().getTimeMs() / 1_000;
+        DocumentContext context = DocumentContext.create(domain, broker.getLocalView());
         call.respondJson(
                 status,
                 feed.getReservationsCount(),
                 feed,
-                json -> FeedDocuments.writeFeed(json, domain, new FeedState(feed), nowS));
+                json -> FeedDocuments.writeFeed(json, context, new FeedState(feed)));
     }
 
     private void sendRevision(ApiCall call, int status, GroupStatus revision) {
@@ -110,12 +113,12 @@ record FeedRoutes(String domain, BrokerService broker) {
             ReservationRoutes.sendWrittenOff(call);
             return;
         }
-        long nowS = broker.getLocalView().getTimeMs() / 1_000;
+        DocumentContext context = DocumentContext.create(domain, broker.getLocalView());
         call.respondJson(
                 status,
                 ReservationRoutes.countRows(revision),
                 revision,
-                json -> FeedDocuments.writeRevision(json, domain, revision, nowS));
+                json -> FeedDocuments.writeRevision(json, context, revision));
     }
 
     private static String getCustomer(ApiCall call) {

@@ -5,6 +5,7 @@ import static io.bwbroker.node.http.Route.Access.CUSTOMER;
 import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.node.documents.DocumentContext;
 import io.bwbroker.node.documents.ReservationDocuments;
 import io.bwbroker.node.documents.ReservationRequests;
 import io.bwbroker.node.http.ApiCall;
@@ -108,9 +109,9 @@ public final class ReservationRoutes {
             sendWrittenOff(call);
             return;
         }
-        long nowS = broker.getLocalView().getTimeMs() / 1_000;
+        DocumentContext context = DocumentContext.create(domain, broker.getLocalView());
         call.respondJson(
-                status, countRows(group), group, json -> ReservationDocuments.writeGroup(json, domain, group, nowS));
+                status, countRows(group), group, json -> ReservationDocuments.writeGroup(json, context, group));
     }
 
     static int getStatus(String outcome) {
@@ -149,20 +150,23 @@ public final class ReservationRoutes {
     }
 
     private void createQuote(ApiCall call, ReservationRequest request) {
-        call.<Reservation>callBroker(
-                callback -> broker.quote(getCustomer(call), request, callback),
-                quote -> call.respondJson(200, json -> ReservationDocuments.writeQuote(json, quote)));
+        call.<Reservation>callBroker(callback -> broker.quote(getCustomer(call), request, callback), quote -> {
+            DocumentContext context = DocumentContext.create(domain, broker.getLocalView());
+            call.respondJson(200, json -> ReservationDocuments.writeQuote(json, context, quote));
+        });
     }
 
     private void listPage(ApiCall call, ReservationPage.Kind kind) {
         ReservationQuery query = ReservationQuery.parse(call.parseQuery(), kind);
         String customer = getCustomer(call);
-        call.<Long>callBrokerInline(
-                callback -> broker.awaitReservationListing(customer, callback),
-                nowMs -> listings.streamSnapshot(
-                        call,
-                        HttpHeaderValues.APPLICATION_JSON,
-                        history -> new ReservationPage(kind, history, domain, customer, query, nowMs / 1_000)));
+        call.<Long>callBrokerInline(callback -> broker.awaitReservationListing(customer, callback), nowMs -> {
+            DocumentContext context =
+                    new DocumentContext(domain, broker.getLocalView().getTopology(), nowMs / 1_000);
+            listings.streamSnapshot(
+                    call,
+                    HttpHeaderValues.APPLICATION_JSON,
+                    history -> new ReservationPage(kind, history, context, customer, query));
+        });
     }
 
     private void lookUpTransit(ApiCall call, TransitLookup lookup) {
@@ -183,8 +187,8 @@ public final class ReservationRoutes {
             sendWrittenOff(call);
             return;
         }
-        long nowS = broker.getLocalView().getTimeMs() / 1_000;
-        call.respondJson(status, json -> ReservationDocuments.writeReservation(json, domain, reservation, nowS));
+        DocumentContext context = DocumentContext.create(domain, broker.getLocalView());
+        call.respondJson(status, json -> ReservationDocuments.writeReservation(json, context, reservation));
     }
 
     static void sendWrittenOff(ApiCall call) {

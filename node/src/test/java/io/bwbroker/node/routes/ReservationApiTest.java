@@ -93,7 +93,8 @@ class ReservationApiTest extends DomainFixture {
                  "state": "scheduled", "source": "stadium", "destination": "studio", "mbps": 6000,
                  "start": "2027-03-06T19:45:00Z", "end": "2027-03-06T20:45:00Z", "path": [],
                  "hops": [{"domain": "d01", "decision": "admit", "charge_micros": 11000000}],
-                 "feed_id": "match:1", "role": "primary", "total_micros": 11000000, "created_at": "2027-03-06T19:00:00Z"}""");
+                 "feed_id": "match:1", "role": "primary", "total_micros": 11000000, "delay_us": 0,
+                 "created_at": "2027-03-06T19:00:00Z"}""");
         assertThat(first.expectJson(201)).isEqualTo(expected);
         assertThat(first.getHeader("Broker-Leader")).isEqualTo(domain.getUrl(0));
         assertThat(client.reserve("match:1", addFields("\"start\": \"2027-03-06T19:45:00Z\""))

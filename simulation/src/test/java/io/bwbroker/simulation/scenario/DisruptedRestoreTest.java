@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.feed.DiverseRoutes;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.History;
@@ -65,7 +66,7 @@ class DisruptedRestoreTest {
         scenario.await(scenario.checker.resume("z", false)).getValue();
         scenario.runForMs(3_000);
 
-        assertThat(getFeed().getHealth(getNowS())).isEqualTo(Feed.Health.OK);
+        assertThat(getFeed().getHealth(DiverseRoutes.NO_RISK_GROUPS, getNowS())).isEqualTo(Feed.Health.OK);
 
         assertThat(listEventTypes()).endsWith(Event.Type.RESTORED);
         assertThat(listDisruptions().getFirst().getEndS()).isBetween(resumeS, resumeS + 2);
@@ -94,7 +95,7 @@ class DisruptedRestoreTest {
         }
         scenario.startAndResume("d0");
 
-        assertThat(getFeed().getHealth(getNowS())).isEqualTo(Feed.Health.OK);
+        assertThat(getFeed().getHealth(DiverseRoutes.NO_RISK_GROUPS, getNowS())).isEqualTo(Feed.Health.OK);
         scenario.finish();
     }
 
@@ -113,11 +114,11 @@ class DisruptedRestoreTest {
         scenario.startAndResume("z");
         scenario.runForMs(3_000);
 
-        assertThat(getFeed().getHealth(getNowS())).isEqualTo(Feed.Health.IMPAIRED);
+        assertThat(getFeed().getHealth(DiverseRoutes.NO_RISK_GROUPS, getNowS())).isEqualTo(Feed.Health.IMPAIRED);
         assertThat(listEventTypes()).doesNotContain(Event.Type.RESTORED);
         this.<Boolean>call("z", (broker, callback) -> broker.withdrawOutage("operator", "az", callback));
         scenario.runForMs(1_000);
-        assertThat(getFeed().getHealth(getNowS())).isEqualTo(Feed.Health.OK);
+        assertThat(getFeed().getHealth(DiverseRoutes.NO_RISK_GROUPS, getNowS())).isEqualTo(Feed.Health.OK);
         scenario.finish();
     }
 
@@ -201,8 +202,10 @@ class DisruptedRestoreTest {
         assertThat(getFeed().listBooked())
                 .as(description)
                 .noneMatch(booked -> booked.getPathList().contains("bc"));
-        if (before.getHealth(getNowS()) == Feed.Health.OK) {
-            assertThat(getFeed().getHealth(getNowS())).as(description).isEqualTo(Feed.Health.UNPROTECTED);
+        if (before.getHealth(DiverseRoutes.NO_RISK_GROUPS, getNowS()) == Feed.Health.OK) {
+            assertThat(getFeed().getHealth(DiverseRoutes.NO_RISK_GROUPS, getNowS()))
+                    .as(description)
+                    .isEqualTo(Feed.Health.UNPROTECTED);
             assertThat(listEventTypes())
                     .as(description)
                     .filteredOn(type -> type == Event.Type.UNPROTECTED || type == Event.Type.PROTECTED)

@@ -286,7 +286,9 @@ class FeedIntentModelTest {
         if (parts.size() <= 1) {
             return;
         }
-        boolean isWhole = feeds.getFeed().listLeftBehind(feeds.getNowS()).isEmpty();
+        boolean isWhole = feeds.getFeed()
+                .listLeftBehind(feeds.getTopology(), feeds.getNowS())
+                .isEmpty();
         terminateReservation(parts.remove(random.nextInt(parts.size())));
         assertIntent();
         if (isWhole) {

@@ -8,6 +8,7 @@ import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
@@ -113,7 +114,11 @@ final class FeedScenario {
     }
 
     Feed.Health getHealth() {
-        return getFeed().getHealth(getNowS());
+        return getFeed().getHealth(getTopology(), getNowS());
+    }
+
+    Topology getTopology() {
+        return scenario.getLeader("d0").getBroker().getLocalView().getTopology();
     }
 
     /** Reads the checker's copy of the store, so that it also finds a reservation that the feed has lost. */

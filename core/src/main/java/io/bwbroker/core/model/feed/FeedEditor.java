@@ -4,6 +4,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.bwbroker.core.model.ledger.Requests;
+import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Extension;
 import io.bwbroker.proto.Feed;
@@ -95,6 +96,9 @@ public final class FeedEditor {
         }
         if (member.getRequest().getReroute()) {
             return this;
+        }
+        if (member.getArrivalMs() >= feed.getChangedMs() || !member.hasIntent()) {
+            RouteTerms.adoptOptions(feed, member);
         }
         feed.setChangedBy(member.hasIntent() ? Revisions.getChangeId(member.getGroupId()) : member.getRequestId())
                 .setChangedMs(Math.max(feed.getChangedMs(), member.getArrivalMs()));
@@ -230,9 +234,8 @@ public final class FeedEditor {
     }
 
     /** Returns the feed to store: released reservations are settled, and the customer's replacements list what they leave behind. */
-    public FeedState buildState() {
+    public FeedState buildState(Topology topology) {
         FeedState state = getState();
-        List<Reservation> booked = state.listBooked();
         List<Reservation> kept = new ArrayList<>();
         Feed.Builder result = state.feed().toBuilder().clearRequestIds();
         for (Reservation reservation : state.reservations()) {
@@ -243,7 +246,10 @@ public final class FeedEditor {
                 result.setSettledMicros(result.getSettledMicros() + Reservations.getNetMicros(reservation));
             } else {
                 result.addRequestIds(reservation.getRequestId());
-                kept.add(Reservations.isUnreleased(reservation) ? addLeftBehind(reservation, booked) : reservation);
+                kept.add(
+                        Reservations.isUnreleased(reservation)
+                                ? addLeftBehind(reservation, state, topology)
+                                : reservation);
             }
         }
         return new FeedState(result.build(), kept);
@@ -351,7 +357,7 @@ public final class FeedEditor {
     }
 
     /** Lists the backups and extensions of the replaced reservation that do not fit {@code replacement}. */
-    private Reservation addLeftBehind(Reservation replacement, List<Reservation> booked) {
+    private Reservation addLeftBehind(Reservation replacement, FeedState state, Topology topology) {
         Reservation replaced = replacedById.get(replacement.getRequestId());
         if (replaced == null) {
             return replacement;
@@ -370,9 +376,12 @@ public final class FeedEditor {
                 && replacement.getMbps() == old.getMbps()
                 && replacement.getPathList().equals(old.getPathList());
         Reservation.Builder result = replacement.toBuilder().clearLeftBehind();
-        for (Reservation other : booked) {
+        Set<String> violatingIds = state.listViolatingIds(topology, replacement.getArrivalMs() / 1000);
+        for (Reservation other : state.listBooked()) {
             if (backupIds.contains(other.getRequestId())
-                    ? !keepsBackups || !Reservations.isDiverse(other, replacement)
+                    ? !keepsBackups
+                            || !Reservations.isDiverse(other, replacement, topology)
+                            || violatingIds.contains(other.getRequestId())
                     : !keepsExtensions && extensionIds.contains(other.getRequestId())) {
                 result.addLeftBehind(other.getRequestId());
             }

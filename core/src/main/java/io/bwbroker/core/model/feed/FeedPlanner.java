@@ -11,6 +11,7 @@ import com.google.common.primitives.Longs;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Exclusions;
+import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedLeg;
@@ -44,16 +45,21 @@ public final class FeedPlanner {
      * @param splitsGaps no reservation that closes a gap spans a time at which it would have to avoid another route
      * @param primaryPath the route to which the primary moves, so that a backup can be diverse from it. It is empty if the origin is to
      *     search for one, and null if the primary stays.
+     * @param reselectsRoutes all legs are routed again, so that one which meets the route options does not block another
      */
-    public record Variant(boolean splitsGaps, @Nullable List<String> primaryPath) {
-        public static final Variant DEFAULT = new Variant(false, null);
+    public record Variant(boolean splitsGaps, @Nullable List<String> primaryPath, boolean reselectsRoutes) {
+        public static final Variant DEFAULT = new Variant(false, null, false);
+
+        public Variant withReselectedRoutes() {
+            return new Variant(splitsGaps, primaryPath, true);
+        }
 
         public Variant withSplitGaps() {
-            return new Variant(true, primaryPath);
+            return new Variant(true, primaryPath, reselectsRoutes);
         }
 
         public Variant withPrimaryPath(List<String> path) {
-            return new Variant(splitsGaps, path);
+            return new Variant(splitsGaps, path, reselectsRoutes);
         }
     }
 
@@ -64,6 +70,8 @@ public final class FeedPlanner {
     private final long nowS;
     private final Supplier<Boolean> degraded = Suppliers.memoize(this::isDegraded);
     private final Supplier<Set<String>> sharingBackupIds;
+    private final Supplier<Boolean> sharesOnlyRisk;
+    private final RouteChanges routeChanges;
 
     /** What a backup must avoid because of the {@code path} of the revision. */
     private final Exclusions pathExclusions;
@@ -73,14 +81,16 @@ public final class FeedPlanner {
 
     private final Variant variant;
 
-    public FeedPlanner(FeedState state, long nowS) {
-        this(state, nowS, Exclusions.NONE, _ -> false, Variant.DEFAULT);
+    public FeedPlanner(FeedState state, Topology topology, long nowS) {
+        this(state, topology, nowS, Exclusions.NONE, RouteChanges.NONE, _ -> false, Variant.DEFAULT);
     }
 
     public FeedPlanner(
             FeedState state,
+            Topology topology,
             long nowS,
             Exclusions pathExclusions,
+            RouteChanges routeChanges,
             Predicate<Reservation> followsOtherBackup,
             Variant variant) {
         this.followsOtherBackup = followsOtherBackup;
@@ -88,7 +98,9 @@ public final class FeedPlanner {
         this.variant = variant;
         this.state = state;
         this.nowS = nowS;
-        this.sharingBackupIds = Suppliers.memoize(() -> state.listSharingBackupIds(nowS));
+        this.sharingBackupIds = Suppliers.memoize(() -> state.listSharingBackupIds(topology, nowS));
+        this.sharesOnlyRisk = Suppliers.memoize(() -> state.sharesOnlyRisk(topology, nowS));
+        this.routeChanges = routeChanges;
     }
 
     public FeedState getState() {
@@ -189,7 +201,8 @@ public final class FeedPlanner {
             // Another part covers some of it, and may give that back.
             reroute.setIsExtraTime(true).setSegment(extraTime);
         }
-        reroute.getEffectiveRequestBuilder().clearPath();
+        RouteTerms.applyToPlanned(
+                reroute.getEffectiveRequestBuilder().clearPath(), state.feed().getRouteOptions());
         reroute.getRequestBuilder().setReroute(true).setMaxPriceMicros(limitMicros - spentMicros);
         return reroute.build();
     }
@@ -274,6 +287,7 @@ public final class FeedPlanner {
         }
         ReservationRequest.Builder terms = remainder.getEffectiveRequestBuilder();
         FeedTerms.applyToPlanned(terms, state.feed(), old.getLegId(), old);
+        RouteTerms.applyToPlanned(terms, state.feed().getRouteOptions());
         if (terms.hasMaxPriceMicros() && terms.getMaxPriceMicros() < old.getTotalMicros()) {
             // The customer has already agreed to the total of the reservation that this one shortens.
             terms.setMaxPriceMicros(old.getTotalMicros()).setImplicitPriceLimit(true);
@@ -384,7 +398,7 @@ public final class FeedPlanner {
                 && hasSameValues(old, part, intent)
                 && (Reservations.isPrimary(old)
                         ? (path.isEmpty() && variant.primaryPath == null) || path.equals(old.getPathList())
-                        : degraded.get()
+                        : acceptsSharing(intent)
                                 || (!sharingBackupIds.get().contains(old.getRequestId())
                                         && pathExclusions.allowsRoute(Reservations.getRoute(old))));
     }
@@ -399,7 +413,8 @@ public final class FeedPlanner {
     }
 
     private boolean hasSameValues(Reservation old, Part part, FeedIntent intent) {
-        return part.startS == Math.max(nowS, old.getStartS())
+        return !routeChanges.mustMove(old)
+                && part.startS == Math.max(nowS, old.getStartS())
                 && part.endS == old.getEndS()
                 && Reservations.getLeg(old).equals(FeedState.getLeg(intent, old.getLegId()));
     }
@@ -413,16 +428,23 @@ public final class FeedPlanner {
                 && part.startS == getPlanStartS(intent)) {
             member.setStartMoveCount(member.getStartMoveCount() + 1);
         }
+        Reservation template = findTemplate(part, legId);
+        if (template != null && routeChanges.isReselected(template)) {
+            member.clearPath();
+        }
         if (legId.isEmpty() && variant.primaryPath != null) {
             member.clearPath()
                     .addAllPath(variant.primaryPath)
                     .getEffectiveRequestBuilder()
                     .setProtectable(true);
         }
-        FeedTerms.applyToPlanned(member.getEffectiveRequestBuilder(), state.feed(), legId, findTemplate(part, legId));
-        return member.setEffectiveRequest(FeedTerms.applyRevision(member.getEffectiveRequest(), legId, revision))
-                .setIntent(ReducedIntents.reduceIntent(intent, legId))
-                .setMayShareLinks(degraded.get() && !isNewBackup(legId))
+        FeedTerms.applyToPlanned(member.getEffectiveRequestBuilder(), state.feed(), legId, template);
+        member.setEffectiveRequest(FeedTerms.applyRevision(member.getEffectiveRequest(), legId, revision));
+        RouteTerms.applyToPlanned(
+                member.getEffectiveRequestBuilder(),
+                RouteTerms.reviseOptions(state.feed().getRouteOptions(), revision));
+        return member.setIntent(ReducedIntents.reduceIntent(intent, legId))
+                .setMayShareLinks(acceptsSharing(intent) && !isNewBackup(legId))
                 .build();
     }
 
@@ -490,6 +512,17 @@ public final class FeedPlanner {
     /** Returns the reservation whose terms and path {@code part} inherits. */
     private @Nullable Reservation findTemplate(Part part, String legId) {
         return part.old != null ? part.old : state.findLast(legId);
+    }
+
+    /** A risk group that the legs already share does not prevent a change of the feed's time, sites or bandwidth. */
+    private boolean acceptsSharing(FeedIntent intent) {
+        FeedIntent old = state.getIntent();
+        return degraded.get()
+                || (sharesOnlyRisk.get()
+                        && (intent.getStartS() != old.getStartS()
+                                || intent.getEndS() != old.getEndS()
+                                || !intent.getPrimary().equals(old.getPrimary())
+                                || !intent.getBackupsMap().equals(old.getBackupsMap())));
     }
 
     /** Returns whether an outage already costs the feed a path, so that being on air comes before diversity. */

@@ -11,6 +11,7 @@ import com.google.protobuf.Parser;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.Route;
+import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.proto.Extension;
 import io.bwbroker.proto.Feed;
@@ -140,6 +141,9 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
                 .setChangedBy(reservation.getRequestId())
                 .setReleased(reservation.getReleasedAtS() > 0 && !Reservations.isSettled(reservation));
         FeedTerms.adoptLimits(feed, request);
+        if (request.hasRouteOptions()) {
+            feed.setRouteOptions(request.getRouteOptions());
+        }
         FeedState state = new FeedState(feed.build(), List.of(reservation));
         return feed.getReleased()
                 ? new FeedEditor(state).addRelease(reservation).getState()
@@ -237,7 +241,7 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
     }
 
     /** Returns the health of the worst second of the remaining time. */
-    public Feed.Health getHealth(long nowS) {
+    public Feed.Health getHealth(Topology topology, long nowS) {
         if (!hasRemainingTime(nowS)) {
             return Feed.Health.OK;
         }
@@ -264,7 +268,7 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
                 primaryTimes,
                 Maps.filterKeys(backupTimes, route -> !route.links().isEmpty()))) {
             timesByRoute.forEach((route, time) -> {
-                Exclusions exclusions = Exclusions.NONE.withRoute(route);
+                Exclusions exclusions = DiverseRoutes.createExclusions(route, topology);
                 backupTimes.forEach((backupRoute, backupTime) -> {
                     if (exclusions.allowsRoute(backupRoute)) {
                         time.asRanges().forEach(range -> protectedTime.addAll(backupTime.subRangeSet(range)));
@@ -283,7 +287,7 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
     }
 
     /** Returns the request IDs of the live backups that are not diverse from a live primary of the same time. */
-    public Set<String> listSharingBackupIds(long nowS) {
+    public Set<String> listSharingBackupIds(Topology topology, long nowS) {
         List<Reservation> live = listLive(nowS);
         Map<Route, RangeSet<Long>> primaryTimes = new HashMap<>();
         live.stream()
@@ -293,7 +297,7 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
                         .add(Reservations.getInterval(primary)));
         Set<String> requestIds = new HashSet<>();
         primaryTimes.forEach((primaryRoute, primaryTime) -> {
-            Exclusions exclusions = Exclusions.NONE.withRoute(primaryRoute);
+            Exclusions exclusions = DiverseRoutes.createExclusions(primaryRoute, topology);
             live.stream()
                     .filter(backup -> !Reservations.isPrimary(backup)
                             && primaryTime.intersects(Reservations.getInterval(backup))
@@ -301,6 +305,18 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
                     .forEach(backup -> requestIds.add(backup.getRequestId()));
         });
         return requestIds;
+    }
+
+    /** Returns whether a risk group is all that a live backup shares with its primary. A carrier may have declared it after the booking. */
+    public boolean sharesOnlyRisk(Topology topology, long nowS) {
+        Set<String> sharingIds = listSharingBackupIds(topology, nowS);
+        return !sharingIds.isEmpty() && !sharingIds.equals(listSharingBackupIds(DiverseRoutes.NO_RISK_GROUPS, nowS));
+    }
+
+    /** Returns the request IDs of the live reservations whose paths miss a limit of the route options. */
+    Set<String> listViolatingIds(Topology topology, long nowS) {
+        return RouteViolations.listRequestIds(
+                listLive(nowS), part -> RouteTerms.getOptions(feed.getRouteOptions(), part), topology, nowS);
     }
 
     /** Returns {@code reservation} as an answer shows it. Its lists are stored only from its release on, because each new backup would change every part of the primary. */
@@ -336,13 +352,15 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
         return result.build();
     }
 
-    /** Returns the live reservations that differ from the intent, or repeat time that their leg already has. */
-    public List<Reservation> listLeftBehind(long nowS) {
+    /** Returns the live reservations that differ from the intent, miss a limit of their route, or repeat time that their leg already has. */
+    public List<Reservation> listLeftBehind(Topology topology, long nowS) {
+        Set<String> violatingIds = listViolatingIds(topology, nowS);
         List<Reservation> leftBehind = new ArrayList<>();
         Map<String, Long> coveredUntilS = new HashMap<>();
         for (Reservation reservation : listLive(nowS)) {
             String legId = reservation.getLegId();
             if (Reservations.getLeg(reservation).equals(getLeg(getIntent(), legId))
+                    && !violatingIds.contains(reservation.getRequestId())
                     && Math.max(nowS, reservation.getStartS())
                             >= coveredUntilS.getOrDefault(legId, getIntent().getStartS())
                     && reservation.getEndS() <= getIntent().getEndS()) {

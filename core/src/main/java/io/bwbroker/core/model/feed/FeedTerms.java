@@ -6,12 +6,13 @@ import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.RouteOptions;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The settings that belong to a feed as a whole: its labels, {@code max_price_micros} and {@code reroute_percent}. This class decides which
- * calls set them, and how they reach what an extension, a backup, a revision or a reroute buys.
+ * The settings that belong to a feed as a whole: its labels, {@code max_price_micros}, {@code reroute_percent} and {@link RouteTerms}. This class
+ * decides which calls set them, and how they reach what an extension, a backup, a revision or a reroute buys.
  */
 public final class FeedTerms {
     private FeedTerms() {}
@@ -49,6 +50,7 @@ public final class FeedTerms {
         } else if (Revisions.isCleared(revision, "reroute_percent")) {
             feed.clearReroutePercent();
         }
+        RouteTerms.setOptions(feed, RouteTerms.reviseOptions(feed.getRouteOptions(), revision));
     }
 
     /** Returns {@code booked} with the labels, limits and path that {@code revision} sets. */
@@ -73,6 +75,9 @@ public final class FeedTerms {
         if (revision.hasReroutePercent() || Revisions.isCleared(revision, "reroute_percent")) {
             result.clearOwnReroutePercent();
         }
+        if (request.hasOwnRouteOptions()) {
+            RouteTerms.setOwnOptions(result, RouteTerms.removeRevisedFields(request.getOwnRouteOptions(), revision));
+        }
         if (revision.hasPath() && legId.isEmpty()) {
             result.setPath(revision.getPath());
         } else if (Revisions.isCleared(revision, "path")) {
@@ -82,7 +87,8 @@ public final class FeedTerms {
     }
 
     /** Completes the effective request of the customer's extension, replacement or backup. Its own limits stay with it. */
-    public static void applyToChange(Reservation.Builder change, Map<String, String> inheritedLabels) {
+    public static void applyToChange(
+            Reservation.Builder change, Map<String, String> inheritedLabels, RouteOptions feedOptions) {
         ReservationRequest request = change.getRequest();
         ReservationRequest.Builder effective = Requests.getEffective(change.build()).toBuilder();
         if (effective.getLabelsCount() == 0) {
@@ -91,7 +97,9 @@ public final class FeedTerms {
         if (request.hasReroutePercent()) {
             effective.setOwnReroutePercent(request.getReroutePercent());
         }
-        if (!effective.build().equals(request)) {
+        RouteTerms.applyToChange(
+                effective, request.getRouteOptions(), change.getLegId().isEmpty(), feedOptions);
+        if (change.hasEffectiveRequest() || !effective.build().equals(request)) {
             change.setEffectiveRequest(effective);
         }
     }

@@ -1,6 +1,7 @@
 package io.bwbroker.core.model.feed;
 
 import com.google.common.collect.Maps;
+import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
@@ -17,14 +18,15 @@ public final class HealthReport {
     private HealthReport() {}
 
     /** Returns the record that stores {@code state}, with an event for each change of its health. {@code cause} has the events' cause, domain and link. {@code pastEndS} is the time that has certainly passed. */
-    public static FeedRecord.Builder createRecord(FeedState state, Event cause, long nowS, long pastEndS) {
+    public static FeedRecord.Builder createRecord(
+            FeedState state, Topology topology, Event cause, long nowS, long pastEndS) {
         Feed.Builder feed = state.feed().toBuilder();
         FeedRecord.Builder record = FeedRecord.newBuilder();
         Feed.Health reported = feed.getReportedHealth();
         // The clocks may have jumped ahead. A feed whose health depends on that stays due.
         boolean endUncertain = !state.hasRemainingTime(nowS) && state.hasRemainingTime(pastEndS);
-        Feed.Health health = endUncertain ? reported : state.getHealth(nowS);
-        boolean uncertain = endUncertain || (pastEndS < nowS && state.getHealth(pastEndS) != health);
+        Feed.Health health = endUncertain ? reported : state.getHealth(topology, nowS);
+        boolean uncertain = endUncertain || (pastEndS < nowS && state.getHealth(topology, pastEndS) != health);
         Event.Builder event = cause.toBuilder().setRequestId(feed.getFeedId());
         if (!cause.getCause().isEmpty() && cause.getDomain().isEmpty()) {
             event.setDomain(feed.getReportedOutage().getDomain())
@@ -50,7 +52,7 @@ public final class HealthReport {
         }
         if (!hasOutage && feed.getRefusedReroutesCount() > 0) {
             // The reroutes that separate two legs go on without an outage.
-            Set<String> candidateIds = new FeedPlanner(state, nowS)
+            Set<String> candidateIds = new FeedPlanner(state, topology, nowS)
                     .listRerouteCandidates().stream()
                             .map(Reservation::getRequestId)
                             .collect(Collectors.toSet());
@@ -58,7 +60,7 @@ public final class HealthReport {
                     .putAllRefusedReroutes(
                             Maps.filterKeys(state.feed().getRefusedReroutesMap(), candidateIds::contains));
         }
-        OptionalLong dueS = uncertain ? OptionalLong.of(0) : findDueS(state, health, nowS);
+        OptionalLong dueS = uncertain ? OptionalLong.of(0) : findDueS(state, topology, health, nowS);
         setDueS(feed, dueS);
         return record.setFeed(feed.setReportedHealth(health));
     }
@@ -83,9 +85,11 @@ public final class HealthReport {
     }
 
     /** A reroute or a pending release is due at once. Otherwise the end of an outage or of a gap changes the health, and the end of a disrupted reservation earns the credit. */
-    private static OptionalLong findDueS(FeedState state, Feed.Health health, long nowS) {
+    private static OptionalLong findDueS(FeedState state, Topology topology, Feed.Health health, long nowS) {
         if (state.feed().getPendingReleasesCount() > 0
-                || !new FeedPlanner(state, nowS).listRerouteCandidates().isEmpty()) {
+                || !new FeedPlanner(state, topology, nowS)
+                        .listRerouteCandidates()
+                        .isEmpty()) {
             return OptionalLong.of(0);
         }
         return LongStream.concat(

@@ -5,8 +5,8 @@ import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.Requests;
-import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.Route;
+import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.FeedIntent;
@@ -192,9 +192,9 @@ public final class Reservations {
         return first.getStartS() < second.getEndS() && second.getStartS() < first.getEndS();
     }
 
-    /** Returns whether {@code backup} avoids every inter-domain link and transit domain of {@code primary}. */
-    public static boolean isDiverse(Reservation backup, Reservation primary) {
-        return Exclusions.NONE.withRoute(getRoute(primary)).allowsRoute(getRoute(backup));
+    /** Returns whether {@code backup} avoids every inter-domain link, risk group and transit domain of {@code primary}. */
+    public static boolean isDiverse(Reservation backup, Reservation primary, Topology topology) {
+        return DiverseRoutes.createExclusions(getRoute(primary), topology).allowsRoute(getRoute(backup));
     }
 
     public static long sumCreditsMicros(ReservationOrBuilder reservation) {

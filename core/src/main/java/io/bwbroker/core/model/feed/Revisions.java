@@ -67,7 +67,7 @@ public final class Revisions {
                 Hashing.sha256().hashBytes(canonical.build().toByteArray()).asBytes(), 0, Long.BYTES);
     }
 
-    /** Returns whether {@code revision} sets labels or limits and nothing else, so that it buys and releases nothing. */
+    /** Returns whether {@code revision} only sets labels or limits of the price, or clears limits, so that it buys and releases nothing. */
     public static boolean hasOnlyTerms(FeedRevision revision) {
         FeedRevision fields = revision.toBuilder()
                 .clearMaxTotalMicros()
@@ -81,7 +81,10 @@ public final class Revisions {
                 .clearExpectedTermsDigests()
                 .build();
         return !fields.equals(FeedRevision.getDefaultInstance())
-                && List.of("max_price_micros", "reroute_percent").containsAll(fields.getClearedFieldsList())
+                && fields.getClearedFieldsList().stream()
+                        .allMatch(name -> name.equals("max_price_micros")
+                                || name.equals("reroute_percent")
+                                || RouteTerms.LIMIT_NAMES.contains(name))
                 && fields.toBuilder()
                         .clearLabels()
                         .clearMaxPriceMicros()

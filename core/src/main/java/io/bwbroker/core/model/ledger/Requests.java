@@ -55,6 +55,9 @@ public final class Requests {
         if (old.hasOwnReroutePercent()) {
             effective.setOwnReroutePercent(old.getOwnReroutePercent());
         }
+        if (old.hasOwnRouteOptions()) {
+            effective.setOwnRouteOptions(old.getOwnRouteOptions());
+        }
         if (!request.hasPath() && old.getPath().getLinksCount() > 0 && keepsPath) {
             effective.setPath(old.getPath());
         }

@@ -74,7 +74,7 @@ public final class PartialReleases {
         if (part.isSingleRelease(feed) || feed.feed().getDeleted()) {
             return null;
         }
-        FeedPlanner.Plan plan = new FeedPlanner(feed, nowMs / 1000).planRelease(part);
+        FeedPlanner.Plan plan = feeds.createPlanner(feed, nowMs / 1000).planRelease(part);
         List<Reservation> members = plan.members().stream()
                 .map(member -> member.toBuilder().setArrivalMs(nowMs).build())
                 .toList();

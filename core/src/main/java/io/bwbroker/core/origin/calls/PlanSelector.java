@@ -24,7 +24,8 @@ import java.util.function.BiConsumer;
 
 /**
  * Selects the {@link Variant} of each revision of one call, by quotes. The default is the cheapest, so another is taken only if that has no
- * route: first the one that splits gaps, and then the one that moves the primary for a new backup.
+ * route: first the one that routes all legs again for new route options, then the one that splits gaps, and then the one that moves the
+ * primary for a new backup.
  */
 final class PlanSelector {
     /** Leaves the call the time for a quote that runs until its own deadline. */
@@ -32,6 +33,7 @@ final class PlanSelector {
 
     /** What is known about one feed. Each step may need a quote. */
     private enum Step {
+        RESELECT_ROUTES,
         SPLIT_GAPS,
         PLACE_BACKUP,
         MOVE_PRIMARY,
@@ -55,16 +57,23 @@ final class PlanSelector {
     /** As {@link RequestResolver#resolveRevision}. The result is final only if {@link #awaitQuotes} then returns false. */
     Plan resolveRevision(FeedState feed, FeedRevision revision, FeedIntent intent) {
         String feedId = feed.feed().getFeedId();
-        Progress progress = progressByFeedId.getOrDefault(feedId, new Progress(Step.SPLIT_GAPS, Variant.DEFAULT));
+        Progress progress = progressByFeedId.getOrDefault(feedId, new Progress(Step.RESELECT_ROUTES, Variant.DEFAULT));
         Plan plan = resolver.resolveRevision(feed, revision, intent, progress.variant);
         Step step = progress.step;
         List<Reservation> unquoted = List.of();
         List<Reservation> ending = plan.releases();
+        if (step == Step.RESELECT_ROUTES) {
+            boolean mayReselect = revision.hasRouteOptions()
+                    && feed.getIntent().getBackupsCount() > 0
+                    && intent.getBackupsCount() > 0;
+            unquoted = mayReselect ? plan.members() : List.of();
+            step = unquoted.isEmpty() ? Step.SPLIT_GAPS : step;
+        }
         if (step == Step.SPLIT_GAPS) {
             unquoted = resolver.listSplittableMembers(feed, revision, plan);
             step = unquoted.isEmpty() ? Step.PLACE_BACKUP : step;
         }
-        if (step != Step.SPLIT_GAPS && !resolver.mayMovePrimary(feed, revision, plan)) {
+        if (unquoted.isEmpty() && !resolver.mayMovePrimary(feed, revision, plan)) {
             step = Step.DONE;
         }
         if (step == Step.PLACE_BACKUP) {
@@ -129,6 +138,12 @@ final class PlanSelector {
         // Another variant must not evade the price limit of a reservation.
         boolean lacksRoute = refusal != null && refusal.getReason() != Refusal.Reason.PRICE;
         return switch (progress.step) {
+            case RESELECT_ROUTES ->
+                new Progress(
+                        Step.SPLIT_GAPS,
+                        refusal != null && lacksRoute && !RerouteFailures.isTransient(refusal)
+                                ? variant.withReselectedRoutes()
+                                : variant);
             case SPLIT_GAPS ->
                 new Progress(Step.PLACE_BACKUP, lacksRoute || quoted.isEmpty() ? variant.withSplitGaps() : variant);
             case PLACE_BACKUP -> {

@@ -172,7 +172,7 @@ final class Confirmation {
         boolean isReroute =
                 !members.isEmpty() && members.getFirst().getRequest().getReroute();
         LogRecord.Builder record = records.createRecord(
-                editor.buildState(),
+                editor.buildState(feeds.getTopology()),
                 Event.newBuilder().setCause(isReroute ? "reroute" : "").build());
         List<Event> healthEvents = List.copyOf(record.getFeed().getEventsList());
         record.getFeedBuilder()

@@ -96,7 +96,7 @@ final class FeedRecords {
         member.getDisruptionsList().stream()
                 .filter(Disruptions::isTermination)
                 .forEach(termination -> Disruptions.setCause(cause, termination));
-        LogRecord.Builder record = createRecord(editor.buildState(), cause.build())
+        LogRecord.Builder record = createRecord(editor.buildState(feeds.getTopology()), cause.build())
                 .setReservation(Reservations.isUnreleased(member) ? member : editor.addFinalLists(member));
         int index = Iterables.indexOf(
                 record.getRelatedReservationsList(),
@@ -141,7 +141,8 @@ final class FeedRecords {
 
     LogRecord.Builder createRecord(FeedState feed, Event cause) {
         LogRecord.Builder record = LogRecord.newBuilder()
-                .setFeed(HealthReport.createRecord(feed, cause, feeds.getNowS(), clockGuard.getPastEndS()));
+                .setFeed(HealthReport.createRecord(
+                        feed, feeds.getTopology(), cause, feeds.getNowS(), clockGuard.getPastEndS()));
         feed.compactRow(record.getFeedBuilder().getFeedBuilder());
         feed.listBooked().stream()
                 .filter(booked -> !booked.equals(log.findReservation(Reservations.createKey(booked))))

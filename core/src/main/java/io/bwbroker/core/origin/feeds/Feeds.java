@@ -11,10 +11,12 @@ import io.bwbroker.core.migration.FeedMigration;
 import io.bwbroker.core.migration.FeedStore;
 import io.bwbroker.core.migration.LegacySegments;
 import io.bwbroker.core.model.feed.Deposits;
+import io.bwbroker.core.model.feed.FeedPlanner;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.routing.Route;
+import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.state.ClockGuard;
@@ -171,6 +173,15 @@ public final class Feeds implements FeedStore {
             cachedReadVersion = log.getReadVersion();
         }
         return feed;
+    }
+
+    public Topology getTopology() {
+        return state.getConfig().getTopology();
+    }
+
+    /** Returns a planner for the reroutes and releases of {@code feed}. */
+    public FeedPlanner createPlanner(FeedState feed, long nowS) {
+        return new FeedPlanner(feed, getTopology(), nowS);
     }
 
     /** Returns null if the feed has no row. */

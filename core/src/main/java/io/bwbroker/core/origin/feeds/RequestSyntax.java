@@ -12,18 +12,29 @@ import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.RouteOptions;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The checks of a request that depend on neither time nor state. They throw {@link InvalidInputException}. */
 public final class RequestSyntax {
     private static final int MAX_REROUTE_PERCENT = 10_000;
     private static final List<String> CLEARABLE_FIELDS = List.of(
-            "path", "backup_source", "backup_destination", "backup_mbps", "max_price_micros", "reroute_percent");
+            "path",
+            "backup_source",
+            "backup_destination",
+            "backup_mbps",
+            "max_price_micros",
+            "reroute_percent",
+            "optimize",
+            "max_delay_us",
+            "max_delay_difference_us",
+            "exclude_domains");
     private static final int MAX_LABEL_COUNT = 16;
     private static final int MAX_LABEL_VALUE_BYTES = 256;
 
@@ -34,7 +45,7 @@ public final class RequestSyntax {
 
     /** Returns the form in which retries are compared. */
     public static ReservationRequest normalize(ReservationRequest received) {
-        ReservationRequest request = removeEmptyPaths(received);
+        ReservationRequest request = RouteOptionSyntax.normalizeRequest(removeEmptyPaths(received));
         checkLabels(request.getLabelsMap());
         checkRange("reroute_percent", request.getReroutePercent(), 0, MAX_REROUTE_PERCENT);
         if (request.hasExtendedRequestId()) {
@@ -77,7 +88,12 @@ public final class RequestSyntax {
     }
 
     /** As {@link #normalize}, for a revision. */
-    public static FeedRevision normalizeRevision(FeedRevision revision) {
+    public static FeedRevision normalizeRevision(FeedRevision received) {
+        FeedRevision revision = received.hasRouteOptions()
+                ? received.toBuilder()
+                        .setRouteOptions(RouteOptionSyntax.normalizeOptions(received.getRouteOptions()))
+                        .build()
+                : received;
         checkLabels(revision.getLabels().getValuesMap());
         checkSite("source", revision.hasSource(), revision.getSource());
         checkSite("destination", revision.hasDestination(), revision.getDestination());
@@ -94,6 +110,10 @@ public final class RequestSyntax {
             Identifiers.checkRequestId("revision_id", revision.getRevisionId());
         }
         if (revision.getRelease() || revision.getClearedFieldsCount() > 0) {
+            revision.getRouteOptions()
+                    .getAllFields()
+                    .keySet()
+                    .forEach(field -> checkCombination(revision, field.getName()));
             revision.getAllFields().keySet().forEach(field -> checkCombination(revision, field.getName()));
         }
         if (!CLEARABLE_FIELDS.containsAll(revision.getClearedFieldsList())) {
@@ -217,7 +237,11 @@ public final class RequestSyntax {
                         ? Requests.getSent(existing).toBuilder().clearLabels().build()
                         : Requests.getSent(existing));
         if (!original.equals(request)) {
-            String names = ReservationRequest.getDescriptor().getFields().stream()
+            String names = Stream.concat(
+                            ReservationRequest.getDescriptor().getFields().stream()
+                                    .filter(field ->
+                                            field.getNumber() != ReservationRequest.ROUTE_OPTIONS_FIELD_NUMBER),
+                            RouteOptions.getDescriptor().getFields().stream())
                     .filter(field -> !Objects.equals(getValue(original, field), getValue(request, field)))
                     .map(field -> JSON_NAMES.getOrDefault(field.getName(), field.getName()))
                     .collect(Collectors.joining(", "));
@@ -229,6 +253,9 @@ public final class RequestSyntax {
     }
 
     private static @Nullable Object getValue(ReservationRequest request, FieldDescriptor field) {
+        if (field.getContainingType().equals(RouteOptions.getDescriptor())) {
+            return request.getRouteOptions().getAllFields().get(field);
+        }
         return field.isMapField()
                 ? request.getLabelsMap()
                 : request.getAllFields().get(field);

@@ -118,7 +118,7 @@ public final class PendingReleases {
             for (PendingRelease pending : feed.feed().getPendingReleasesList()) {
                 page.appendReleases(editor, pending);
             }
-            log.append(feeds.createRecord(editor.buildState(), Event.getDefaultInstance()));
+            log.append(feeds.createRecord(editor.buildState(feeds.getTopology()), Event.getDefaultInstance()));
         });
         return editor.getState().feed().getPendingReleasesCount() == 0;
     }

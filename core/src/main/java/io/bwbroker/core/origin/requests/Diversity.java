@@ -111,6 +111,23 @@ public final class Diversity {
                 .toList();
     }
 
+    /** Returns the routes of the other legs that stay booked during {@code member}. A reroute ignores those that are out too. */
+    List<Route> listOtherLegRoutes(Reservation member) {
+        Reservation first = feeds.findFeedMember(member.getCustomer(), member.getFeedId());
+        if (first == null || !Reservations.wasConfirmed(first)) {
+            return List.of();
+        }
+        Predicate<Reservation> isOtherLeg = other -> !isSameLeg(other, member)
+                && Reservations.overlap(other, member)
+                && other.getEndS() > feeds.getNowS()
+                && !endingIds.contains(other.getRequestId())
+                && !(member.getRequest().getReroute() && Reservations.isImpaired(other, feeds.getNowS()));
+        return getBookedByRoute(first).entrySet().stream()
+                .filter(booked -> booked.getValue().stream().anyMatch(isOtherLeg))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     /** Returns the present routes of the backups that a revision changes together with its primary {@code member}, and that must avoid it. */
     List<Route> listBackupRoutes(Reservation member) {
         return member.hasIntent() && Reservations.isPrimary(member)

@@ -14,7 +14,8 @@ import io.bwbroker.core.model.feed.FeedTerms;
 import io.bwbroker.core.model.feed.NamedPart;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.feed.Revisions;
-import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.feed.RouteChanges;
+import io.bwbroker.core.model.feed.RouteTerms;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.Route;
@@ -26,14 +27,13 @@ import io.bwbroker.core.origin.routing.RouteSearch;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.AttemptRecord;
-import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedLeg;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Reservation;
-import io.bwbroker.proto.ReservationOrBuilder;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.RouteOptions;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -45,7 +45,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Validates a request and turns it into an undecided reservation. It throws {@link InvalidInputException}. */
@@ -76,6 +75,9 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
         if (request.hasExpectedPath()
                 && (request.hasPath() || request.hasExtendedRequestId() || request.hasReplaces())) {
             throw new InvalidInputException("expected_path", "cannot be combined with path, extends or replaces");
+        }
+        if (request.hasRouteOptions()) {
+            checkExcludedDomains(request.getRouteOptions(), RouteOptions.getDefaultInstance());
         }
         if (request.hasExtendedRequestId()) {
             resolveExtension(reservation, request);
@@ -137,7 +139,10 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
                         // own.
                         assigned.setFeedId(backup.getRequestId()).clearLegId();
                     } else {
-                        FeedTerms.applyToChange(assigned, FeedLabels.getLabels(feed.feed()));
+                        FeedTerms.applyToChange(
+                                assigned,
+                                FeedLabels.getLabels(feed.feed()),
+                                feed.feed().getRouteOptions());
                         if (joinedLegs.add(List.of(assigned.getFeedId(), legId))) {
                             assigned.setLegId(legId);
                             if (feed.getIntent().containsBackups(legId) && backup.getStartS() > feeds.getNowS()) {
@@ -147,8 +152,9 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
                     }
                 } else if (!lacksFeed(sibling)) {
                     assigned.setFeedId(Reservations.getFeedId(sibling));
-                    FeedTerms.applyToChange(
-                            assigned, Requests.getEffective(sibling).getLabelsMap());
+                    ReservationRequest terms = Requests.getEffective(sibling);
+                    FeedTerms.applyToChange(assigned, terms.getLabelsMap(), terms.getRouteOptions());
+                    membersById.put(namedId, RouteTerms.adoptDifference(sibling, assigned.build()));
                 }
                 membersById.put(backup.getRequestId(), assigned.build());
             }
@@ -190,6 +196,7 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
         long nowS = nowMs / 1000;
         boolean endsNow = Revisions.cutsRunningExtraTime(feed.getIntent(), requested, nowS);
         FeedIntent intent = endsNow ? requested.toBuilder().setEndS(nowS).build() : requested;
+        checkExcludedDomains(revision.getRouteOptions(), feed.feed().getRouteOptions());
         FeedPlanner planner = createPlanner(feed, revision, nowS, variant);
         if (feed.feed().getReleased() && !revision.getRelease()) {
             throw createReleasedError("feed_id", feed);
@@ -288,7 +295,7 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
 
     /**
      * Returns whether {@code plan} adds the feed's backup, and another route of the primary could leave one for it. With at most one
-     * transit domain it could not, since one of any two diverse routes avoids that domain.
+     * transit domain or risk group it could not, since one of any two diverse routes avoids that, unless their delays must also match.
      */
     public boolean mayMovePrimary(FeedState feed, FeedRevision revision, FeedPlanner.Plan plan) {
         List<Reservation> primaries = feed.listLive(feeds.getNowS()).stream()
@@ -304,17 +311,30 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
                                 && getSiteDomain("backup_destination", member.getDestination())
                                         .equals(destinationDomain))
                 && (Revisions.isCleared(revision, "path") || primaries.stream().noneMatch(Reservations::isOnFixedPath))
-                && primaries.stream().anyMatch(primary -> primary.getPathCount() > 2);
+                && (plan.members().stream()
+                                .anyMatch(member -> Requests.getEffective(member)
+                                        .getRouteOptions()
+                                        .hasMaxDelayDifferenceUs())
+                        || primaries.stream()
+                                .anyMatch(primary -> primary.getPathCount() + countRiskGroups(primary) > 2));
+    }
+
+    private long countRiskGroups(Reservation booked) {
+        return booked.getPathList().stream()
+                .flatMap(linkId -> feeds.getTopology().listRiskGroups(linkId).stream())
+                .distinct()
+                .count();
     }
 
     private FeedPlanner createPlanner(FeedState feed, FeedRevision revision, long nowS, FeedPlanner.Variant variant) {
+        Topology topology = feeds.getTopology();
         return new FeedPlanner(
                 feed,
+                topology,
                 nowS,
-                state.getConfig()
-                        .getTopology()
-                        .createExclusions(
-                                state.getDomainId(), revision.getPath().getLinksList()),
+                topology.createExclusions(
+                        state.getDomainId(), revision.getPath().getLinksList()),
+                RouteChanges.create(feed, revision, topology, nowS, variant.reselectsRoutes()),
                 backup -> Diversity.followsOtherBackup(feeds, backup),
                 variant);
     }
@@ -322,10 +342,11 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
     /** Returns whether {@code request} has a fixed path that ends in the domain of the site {@code destination}. */
     private boolean hasPathTo(ReservationRequest request, String destination) {
         return request.hasPath()
-                && findFirstRoute(
-                                request.getPath().getLinksList(),
-                                getSiteDomain("destination", destination),
-                                Exclusions.NONE)
+                && createSearchFactory()
+                                .findFirstRoute(
+                                        request.getPath().getLinksList(),
+                                        getSiteDomain("destination", destination),
+                                        Exclusions.NONE)
                         != null;
     }
 
@@ -344,201 +365,19 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
         return createRouteSearch(reservation, new Diversity(feeds, List.of(reservation), List.of()), List.of(), false);
     }
 
-    /** Validates the paths that {@code reservation} names, as {@link #createRouteSearch} does. It does not read its feed. */
-    public void checkPaths(Reservation reservation) {
-        String destinationDomain = getSiteDomain("destination", reservation.getDestination());
-        resolveExclusions(reservation);
-        resolveFixedRoute(reservation, destinationDomain);
-    }
-
-    private Exclusions resolveExclusions(Reservation reservation) {
-        ReservationRequest request = Requests.getEffective(reservation);
-        if (!request.hasDiverseFromPath()) {
-            return Exclusions.NONE;
-        }
-        Topology topology = state.getConfig().getTopology();
-        List<String> links = request.getDiverseFromPath().getLinksList();
-        return reservation.getRequest().hasDiverseFromPath()
-                ? Exclusions.NONE.withRoute(topology.resolveRoute("diverse_from_path", state.getDomainId(), links))
-                : topology.createExclusions(state.getDomainId(), links);
-    }
-
-    private @Nullable Route resolveFixedRoute(Reservation reservation, String destinationDomain) {
-        if (!hasFixedPath(reservation)) {
-            return null;
-        }
-        ReservationRequest request = Requests.getEffective(reservation);
-        String field =
-                request.hasPath() ? "path" : reservation.getRequest().hasExpectedPath() ? "expected_path" : "extends";
-        Route route = state.getConfig()
-                .getTopology()
-                .resolveRoute(
-                        field,
-                        state.getDomainId(),
-                        request.hasPath() ? request.getPath().getLinksList() : reservation.getPathList());
-        if (!route.domains().getLast().equals(destinationDomain)) {
-            throw new InvalidInputException(
-                    field,
-                    "the path ends in " + route.domains().getLast() + ", but the destination is in "
-                            + destinationDomain);
-        }
-        return route;
-    }
-
     /** Validates the paths that {@code reservation} names. {@code primaryRoutes} are those of {@link Diversity#listPrimaries}. */
     public RouteSearch createRouteSearch(
             Reservation reservation, Diversity diversity, List<Route> primaryRoutes, boolean protectable) {
-        ReservationRequest request = Requests.getEffective(reservation);
-        String destinationDomain = getSiteDomain("destination", reservation.getDestination());
-        Exclusions exclusions = resolveExclusions(reservation);
-        boolean hasExpectedPath = reservation.getRequest().hasExpectedPath();
-        Route fixedRoute = resolveFixedRoute(reservation, destinationDomain);
-        Route firstRoute = null;
-        Exclusions withFailedLinks = null;
-        if (fixedRoute == null && (request.hasReplaces() || reservation.getPathCount() > 0)) {
-            Reservation old = feeds.findReservation(reservation.getCustomer(), request.getReplaces());
-            withFailedLinks = old != null && mayKeepFailedLinks(old, reservation) ? exclusions : null;
-            exclusions = exclusions.withLinks(old == null ? List.of() : listFailedLinks(old, reservation));
-            boolean seeksPair = reservation.hasIntent() && request.getProtectable() && reservation.getPathCount() == 0;
-            firstRoute = seeksPair
-                    ? null
-                    : findFirstRoute(
-                            old == null || reservation.getPathCount() > 0
-                                    ? reservation.getPathList()
-                                    : old.getPathList(),
-                            destinationDomain,
-                            exclusions);
-        }
-        if (reservation.getRemainder()) {
-            // It keeps a path that is booked, even one that the customer has let another leg share.
-            return new RouteSearch(
-                    state, environment, destinationDomain, fixedRoute, null, Exclusions.NONE, /* protectable= */ false);
-        }
-        List<Route> bookedRoutes = diversity.listBookedRoutes(reservation);
-        // A backup to another site may cross the domain in which its primary ends.
-        String allowedDomain =
-                Reservations.isPrimary(reservation) && !reservation.getRequest().hasDiverseFrom()
-                        ? destinationDomain
-                        : "";
-        Exclusions diverse = addRoutes(addRoutes(exclusions, primaryRoutes, ""), bookedRoutes, allowedDomain);
-        // A primary that must move leaves its backups their paths, and so their prices, if it can.
-        Exclusions preferred = addRoutes(diverse, diversity.listBackupRoutes(reservation), allowedDomain);
-        if (fixedRoute != null
-                || (firstRoute != null && exclusions.allowsRoute(firstRoute) && !preferred.allowsRoute(firstRoute))) {
-            preferred = diverse;
-        }
-        Exclusions ideal = addRoutes(preferred, diversity.listFollowerRoutes(reservation), allowedDomain);
-        if (fixedRoute != null
-                || (firstRoute != null && preferred.allowsRoute(firstRoute) && !ideal.allowsRoute(firstRoute))) {
-            ideal = preferred;
-        }
-        RouteSearch search = new RouteSearch(
-                state,
-                environment,
-                destinationDomain,
-                fixedRoute,
-                firstRoute,
-                ideal,
-                protectable || request.getProtectable());
-        if (Feeds.isChange(reservation)) {
-            List<Exclusions> choices = Lists.newArrayList(
-                    ideal, preferred, diverse, reservation.getMayShareLinks() ? exclusions : diverse);
-            if (withFailedLinks != null) {
-                choices.add(addRoutes(addRoutes(withFailedLinks, primaryRoutes, ""), bookedRoutes, allowedDomain));
-                if (reservation.getMayShareLinks()) {
-                    choices.add(withFailedLinks);
-                }
-            }
-            search.setFallbackExclusions(choices.stream().distinct().skip(1).toList());
-        }
-        if (fixedRoute != null && reservation.getRequest().hasExtendedRequestId()) {
-            if (!hasExpectedPath) {
-                search.setOutageExclusions(
-                        Stream.of(diverse, exclusions).distinct().toList());
-            }
-            if (!diverse.allowsRoute(fixedRoute) && hasGivenUpDiversity(reservation)) {
-                search.setFallbackExclusions(List.of(exclusions));
-            }
-        }
-        return search;
+        return createSearchFactory().createRouteSearch(reservation, diversity, primaryRoutes, protectable);
     }
 
-    /** Returns whether an outage has permitted the legs of the feed of {@code extension} to share links. */
-    private boolean hasGivenUpDiversity(Reservation extension) {
-        return feeds.getFeed(extension).listBooked().stream().anyMatch(Reservation::getMayShareLinks);
+    /** Validates the paths that {@code reservation} names, as {@link #createRouteSearch} does. It does not read its feed. */
+    public void checkPaths(Reservation reservation) {
+        createSearchFactory().checkPaths(reservation);
     }
 
-    private static Exclusions addRoutes(Exclusions exclusions, List<Route> routes, String allowedDomain) {
-        Exclusions result = exclusions;
-        for (Route route : routes) {
-            result = result.withLinks(route.links());
-            for (String domain : route.getTransitDomains()) {
-                result = domain.equals(allowedDomain) ? result : result.withDomain(domain);
-            }
-        }
-        return result;
-    }
-
-    private @Nullable Route findFirstRoute(List<String> path, String destinationDomain, Exclusions exclusions) {
-        try {
-            Route route = state.getConfig().getTopology().resolveRoute("path", state.getDomainId(), path);
-            return route.domains().getLast().equals(destinationDomain)
-                    ? substituteParallelLinks(route, exclusions.links())
-                    : null;
-        } catch (InvalidInputException _) {
-            // A link has left the directory.
-            return null;
-        }
-    }
-
-    /** Returns the links of {@code booked} that are out during a part of {@code planned}. */
-    private static List<String> listFailedLinks(Reservation booked, ReservationOrBuilder planned) {
-        return booked.getDisruptionsList().stream()
-                .filter(outage -> Disruptions.overlaps(outage, planned.getStartS(), planned.getEndS()))
-                .map(Disruption::getLink)
-                .toList();
-    }
-
-    /**
-     * Returns whether {@code replacement} may stay on the failed links of {@code old}, for lack of another route: it adds no load during
-     * their outages, and changes more than the path.
-     */
-    private static boolean mayKeepFailedLinks(Reservation old, Reservation replacement) {
-        boolean keepsValues = Reservations.getLeg(old).equals(Reservations.getLeg(replacement))
-                && old.getEndS() == replacement.getEndS()
-                && replacement.getStartS() >= old.getStartS()
-                && replacement.getStartS() <= Math.max(old.getStartS(), replacement.getArrivalMs() / 1000);
-        List<Disruption> outages = old.getDisruptionsList().stream()
-                .filter(outage -> old.getPathList().contains(outage.getLink())
-                        && Disruptions.overlaps(outage, replacement.getStartS(), replacement.getEndS()))
-                .toList();
-        return !outages.isEmpty()
-                && !keepsValues
-                && !replacement.getRequest().getReroute()
-                && replacement.getMbps() <= old.getMbps()
-                && outages.stream()
-                        .allMatch(outage -> old.getStartS() <= Math.max(replacement.getStartS(), outage.getStartS())
-                                && old.getEndS() >= Math.min(replacement.getEndS(), outage.getEndS()));
-    }
-
-    /** Replaces each of {@code excludedLinks} that has a parallel link. The same domains need no search for a price. */
-    private Route substituteParallelLinks(Route route, Set<String> excludedLinks) {
-        Topology topology = state.getConfig().getTopology();
-        List<String> links = new ArrayList<>(route.links());
-        for (int i = 0; i < links.size(); i++) {
-            if (excludedLinks.contains(links.get(i))) {
-                String from = route.domains().get(i);
-                String to = route.domains().get(i + 1);
-                List<String> candidates = Stream.of(from, to)
-                        .flatMap(owner -> topology.listOwnedLinks(owner).stream())
-                        .filter(link -> !excludedLinks.contains(link) && to.equals(topology.findNextDomain(from, link)))
-                        .toList();
-                if (!candidates.isEmpty()) {
-                    links.set(i, candidates.get(environment.getRandom().nextInt(candidates.size())));
-                }
-            }
-        }
-        return new Route(route.domains(), links);
+    private RouteSearchFactory createSearchFactory() {
+        return new RouteSearchFactory(state, environment, feeds);
     }
 
     /** Returns the origin's attempt record of the reservation that {@code reservation} replaces, or null if that is no longer booked. */
@@ -591,10 +430,15 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
         setInterval(reservation, request, startS);
         Reservations.markExtraTime(reservation, feed.getIntent());
         reservation.setMayShareLinks(!Reservations.hasSites(last, leg)
-                || !listFailedLinks(last, reservation).isEmpty());
+                || !RouteSearchFactory.listFailedLinks(last, reservation).isEmpty());
+        if (Requests.getEffective(last).hasOwnRouteOptions()) {
+            reservation.setEffectiveRequest(request.toBuilder()
+                    .setOwnRouteOptions(Requests.getEffective(last).getOwnRouteOptions()));
+        }
         FeedTerms.applyToChange(
                 reservation,
-                Requests.getEffective(Reservations.isBooked(base) ? base : last).getLabelsMap());
+                Requests.getEffective(Reservations.isBooked(base) ? base : last).getLabelsMap(),
+                feed.feed().getRouteOptions());
         if (!reservation.getMayShareLinks() && Reservations.isOnFixedPath(last)) {
             reservation.setEffectiveRequest(Requests.getEffective(reservation.build()).toBuilder()
                     .setPath(Path.newBuilder().addAllLinks(last.getPathList())));
@@ -651,7 +495,7 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
                                 .setDurationS(part.endS() - part.startS())
                                 .build(),
                 request.hasStartS() ? request.getStartS() : part.startS());
-        FeedTerms.applyToChange(reservation, Map.of());
+        FeedTerms.applyToChange(reservation, Map.of(), feed.feed().getRouteOptions());
         if (Reservations.isExtraTime(named)) {
             Reservations.markExtraTime(reservation, feed.getIntent());
         }
@@ -782,11 +626,18 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
     }
 
     private String getSiteDomain(String field, String site) {
-        String domain = state.getConfig().getTopology().findSiteDomain(site);
-        if (domain == null) {
-            throw new InvalidInputException(field, "unknown site " + site);
+        return RouteSearchFactory.getSiteDomain(state, field, site);
+    }
+
+    /** A misspelled ID would exclude nothing. One of {@code feedOptions} may have left the directory. */
+    private void checkExcludedDomains(RouteOptions options, RouteOptions feedOptions) {
+        for (String domainId : options.getExcludeDomains().getNamesList()) {
+            if (state.getConfig().getMessage().getDirectory().getDomainsList().stream()
+                            .noneMatch(domain -> domain.getId().equals(domainId))
+                    && !feedOptions.getExcludeDomains().getNamesList().contains(domainId)) {
+                throw new InvalidInputException("exclude_domains", "unknown domain " + domainId);
+            }
         }
-        return domain;
     }
 
     /** A feed that an earlier release has let grow beyond the limits can still be changed in other ways. */

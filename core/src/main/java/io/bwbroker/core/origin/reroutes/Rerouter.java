@@ -309,7 +309,7 @@ public final class Rerouter {
         // A quote stores no refusal. Only the first one, and the first lasting one, are stored for the customer.
         startQuote(reroute, List.of(), next, result -> {
             if (result.hasRefusal() && RerouteFailures.isReported(feed, old, result.getRefusal())) {
-                failures.addFailure(new FeedPlanner(feed, reroute.getArrivalMs() / 1000), old, result);
+                failures.addFailure(feeds.createPlanner(feed, reroute.getArrivalMs() / 1000), old, result);
                 next.run();
                 return;
             }
@@ -353,7 +353,7 @@ public final class Rerouter {
     private @Nullable FeedState findWithCandidate(FeedWatch watch, Reservation old) {
         FeedState feed = findUnlocked(watch);
         return feed != null
-                        && new FeedPlanner(feed, feeds.getNowS())
+                        && feeds.createPlanner(feed, feeds.getNowS())
                                 .listRerouteCandidates()
                                 .contains(old)
                 ? feed
@@ -361,7 +361,7 @@ public final class Rerouter {
     }
 
     private void startTransaction(FeedState feed, Reservation old, Reservation reroute, Runnable next) {
-        FeedPlanner planner = new FeedPlanner(feed, reroute.getArrivalMs() / 1000);
+        FeedPlanner planner = feeds.createPlanner(feed, reroute.getArrivalMs() / 1000);
         Transaction transaction = transactions.startTransaction(null, List.of(reroute), createPermit(reroute));
         openReroutes.put(reroute.getRequestId(), new OpenReroute(planner, old, transaction));
         transaction.getMembers().getFirst().addListener(null, result -> {
@@ -468,7 +468,7 @@ public final class Rerouter {
     }
 
     private @Nullable Reservation findCandidate(FeedState feed, Set<String> triedIds) {
-        FeedPlanner planner = new FeedPlanner(feed, feeds.getNowS());
+        FeedPlanner planner = feeds.createPlanner(feed, feeds.getNowS());
         Set<String> releasedIds = collectReleasedIds(feed);
         return planner.listRerouteCandidates().stream()
                 .filter(old -> Reservations.isBooked(old)
@@ -485,7 +485,12 @@ public final class Rerouter {
     }
 
     private boolean hasChanged(FeedState feed) {
-        return !HealthReport.createRecord(feed, Event.getDefaultInstance(), feeds.getNowS(), clockGuard.getPastEndS())
+        return !HealthReport.createRecord(
+                        feed,
+                        feeds.getTopology(),
+                        Event.getDefaultInstance(),
+                        feeds.getNowS(),
+                        clockGuard.getPastEndS())
                 .getFeed()
                 .equals(feed.feed());
     }
@@ -512,11 +517,10 @@ public final class Rerouter {
     }
 
     private Reservation planReroute(FeedState feed, Reservation old, long creditMicros, long nowMs) {
-        return new FeedPlanner(feed, nowMs / 1000)
-                .planReroute(old, creditMicros).toBuilder()
-                        .setRequestId(sequences.createRequestId(old.getCustomer(), "reroute-"))
-                        .setArrivalMs(nowMs)
-                        .build();
+        return feeds.createPlanner(feed, nowMs / 1000).planReroute(old, creditMicros).toBuilder()
+                .setRequestId(sequences.createRequestId(old.getCustomer(), "reroute-"))
+                .setArrivalMs(nowMs)
+                .build();
     }
 
     private RequestQueue.Permit createPermit(Reservation reroute) {

@@ -139,7 +139,10 @@ final class CostSearch {
             if (part.updateLowerBound(priced)) {
                 listJointSearches(limit).forEach(search -> search.outdated = true);
             }
-            if (isImprovement(moves::getPriced) && moves.findDisplacedPart(part.diverseParts) == null) {
+            if (isImprovement(moves::getPriced)
+                    && moves.findDisplacedPart(
+                                    part.diverseParts, resolver.feeds().getTopology())
+                            == null) {
                 applyMoves(moves);
                 jointSearch.outdated = true;
                 restart();
@@ -180,7 +183,8 @@ final class CostSearch {
                 scheduleStep(backtrack);
                 return;
             }
-            CostPart displaced = moves.findDisplacedPart(partsByRequestId.values());
+            CostPart displaced = moves.findDisplacedPart(
+                    partsByRequestId.values(), resolver.feeds().getTopology());
             CostPart next = displaced != null ? displaced : moves.findImprovablePart(parts);
             if (next == null) {
                 applyMoves(moves);

@@ -8,6 +8,7 @@ import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.RouteOptions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ public final class RerouteFailures {
             List<String> oldPath,
             List<String> failedLinks,
             List<List<String>> avoidedPaths,
+            RouteOptions options,
             boolean mayShareLinks) {}
 
     /** {@code hasNoRoute} means that no route is reachable, so that the bandwidth, the interval and the price limit do not matter. */
@@ -133,6 +135,7 @@ public final class RerouteFailures {
                                         .map(Reservation::getPathList))
                         .map(List::copyOf)
                         .toList(),
+                Requests.getEffective(reroute).getRouteOptions(),
                 reroute.getMayShareLinks());
     }
 }

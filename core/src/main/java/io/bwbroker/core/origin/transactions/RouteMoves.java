@@ -1,8 +1,10 @@
 package io.bwbroker.core.origin.transactions;
 
+import io.bwbroker.core.model.feed.DiverseRoutes;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.Route;
+import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.proto.Reservation;
 import java.util.BitSet;
 import java.util.Collection;
@@ -82,9 +84,9 @@ final class RouteMoves {
 
     /** Returns one of {@code parts} that has not moved and is no longer diverse from one that has, or null. */
     @Nullable
-    CostPart findDisplacedPart(Collection<CostPart> parts) {
+    CostPart findDisplacedPart(Collection<CostPart> parts, Topology topology) {
         for (Map.Entry<Route, BitSet> entry : subproblem.avoidingIndexesByRoute.entrySet()) {
-            Exclusions exclusions = Exclusions.NONE.withRoute(entry.getKey());
+            Exclusions exclusions = DiverseRoutes.createExclusions(entry.getKey(), topology);
             for (CostPart part : parts) {
                 if (entry.getValue().get(part.index) && !exclusions.allowsRoute(part.getRoute())) {
                     return part;

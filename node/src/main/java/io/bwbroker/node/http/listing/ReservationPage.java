@@ -8,6 +8,7 @@ import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.node.documents.DocumentContext;
 import io.bwbroker.node.documents.FeedDocuments;
 import io.bwbroker.node.documents.ReservationDocuments;
 import io.bwbroker.node.json.Json;
@@ -40,10 +41,9 @@ public final class ReservationPage implements ChunkSource {
 
     private final Kind kind;
     private final History history;
-    private final String origin;
+    private final DocumentContext context;
     private final String customer;
     private final ReservationQuery query;
-    private final long nowS;
     private final Map<String, FeedState> feedsById = new HashMap<>();
     private final Supplier<Set<String>> changingFeedIds = Suppliers.memoize(this::readChangingFeedIds);
     private int cachedReservationCount;
@@ -54,13 +54,12 @@ public final class ReservationPage implements ChunkSource {
     private boolean truncated;
 
     public ReservationPage(
-            Kind kind, History history, String origin, String customer, ReservationQuery query, long nowS) {
+            Kind kind, History history, DocumentContext context, String customer, ReservationQuery query) {
         this.kind = kind;
         this.history = history;
-        this.origin = origin;
+        this.context = context;
         this.customer = customer;
         this.query = query;
-        this.nowS = nowS;
         this.lastRequestId = query.after();
     }
 
@@ -100,6 +99,7 @@ public final class ReservationPage implements ChunkSource {
             @Nullable FeedState feed,
             boolean uncertain,
             BooleanSupplier isChunkFull) {
+        long nowS = context.nowS();
         boolean matches =
                 kind == Kind.FEEDS ? feed != null && query.matches(feed, nowS) : query.matches(reservation, nowS);
         truncated = scannedCount == MAX_SCANNED_COUNT || (matches && writtenCount == query.limit());
@@ -113,9 +113,9 @@ public final class ReservationPage implements ChunkSource {
             try {
                 Json.writeObject(json, reservation, (_, _) -> {
                     if (feed == null) {
-                        ReservationDocuments.writeReservation(json, origin, addLists(reservation), nowS);
+                        ReservationDocuments.writeReservation(json, context, addLists(reservation));
                     } else {
-                        FeedDocuments.writeFeed(json, origin, feed, nowS);
+                        FeedDocuments.writeFeed(json, context, feed);
                         if (uncertain) {
                             json.writeBooleanField("uncertain", true);
                         }
