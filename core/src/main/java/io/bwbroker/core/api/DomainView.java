@@ -1,7 +1,6 @@
 package io.bwbroker.core.api;
 
 import com.google.errorprone.annotations.Immutable;
-import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.StateHeader;
@@ -28,9 +27,6 @@ public interface DomainView {
 
     /** Returns the same instance until the configuration changes. It is empty until the first leader has logged it. */
     DomainConfig getConfig();
-
-    /** Returns the graph of the configuration's directory. It is immutable, so other threads may read it. */
-    Topology getTopology();
 
     List<LinkLoad> listLinks();
 

@@ -8,7 +8,6 @@ import io.bwbroker.core.api.DomainView.CalendarStep;
 import io.bwbroker.core.api.DomainView.HoldStatus;
 import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.model.calendar.LinkCalendar;
-import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.StateHeader;
 import java.util.ArrayList;
@@ -36,11 +35,6 @@ public record StateView(
     @Override
     public DomainConfig getConfig() {
         return state.getConfig().getMessage();
-    }
-
-    @Override
-    public Topology getTopology() {
-        return state.getConfig().getTopology();
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.node.backup.RecoveryRoutes;
 import io.bwbroker.node.backup.WitnessRoutes;
 import io.bwbroker.node.config.NodeConfig;
+import io.bwbroker.node.documents.DocumentContext;
 import io.bwbroker.node.http.ApiCounters;
 import io.bwbroker.node.http.ApiThreads;
 import io.bwbroker.node.http.ClientLoopHandler;
@@ -75,8 +76,9 @@ public final class ApiServer implements AutoCloseable {
                 counters);
         LocalDomain localDomain =
                 new LocalDomain(domain, stateLoop, broker, store, neighbours, identity, threads.fatalErrorHandler());
-        new ReservationRoutes(domain, broker, counters, listings).addTo(routes);
-        new FeedRoutes(domain, broker).addTo(routes);
+        DocumentContext.Factory contexts = new DocumentContext.Factory(domain);
+        new ReservationRoutes(contexts, broker, counters, listings).addTo(routes);
+        new FeedRoutes(contexts, broker).addTo(routes);
         new NodeRoutes(config, replica, scraper, stateLoop, worker).addTo(routes);
         new ListingRoutes(domain, broker, neighbours, listings).addTo(routes);
         new ConfigRoutes(domain, broker, worker).addTo(routes);

@@ -18,7 +18,7 @@ import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Reservation;
 
 /** The calls of customers about one feed. */
-record FeedRoutes(String domain, BrokerService broker) {
+record FeedRoutes(DocumentContext.Factory contexts, BrokerService broker) {
     private static final String FEED_PATTERN = "/v1/feeds/{feed_id}";
     private static final String REVISION_PATTERN = FEED_PATTERN + "/revisions/{revision_id}";
 
@@ -77,7 +77,7 @@ record FeedRoutes(String domain, BrokerService broker) {
         String feedId = call.getParameter();
         call.<FeedStatus>callBroker(
                 callback -> broker.quoteRevision(getCustomer(call), feedId, revision, callback), quote -> {
-                    DocumentContext context = DocumentContext.create(domain, broker.getLocalView());
+                    DocumentContext context = contexts.createContext(broker.getLocalView());
                     call.respondJson(200, json -> FeedDocuments.writeQuote(json, context, quote));
                 });
     }
@@ -100,7 +100,7 @@ record FeedRoutes(String domain, BrokerService broker) {
     }
 
     private void sendFeed(ApiCall call, int status, FeedStatus feed) {
-        DocumentContext context = DocumentContext.create(domain, broker.getLocalView());
+        DocumentContext context = contexts.createContext(broker.getLocalView());
         call.respondJson(
                 status,
                 feed.getReservationsCount(),
@@ -113,7 +113,7 @@ record FeedRoutes(String domain, BrokerService broker) {
             ReservationRoutes.sendWrittenOff(call);
             return;
         }
-        DocumentContext context = DocumentContext.create(domain, broker.getLocalView());
+        DocumentContext context = contexts.createContext(broker.getLocalView());
         call.respondJson(
                 status,
                 ReservationRoutes.countRows(revision),

@@ -32,13 +32,14 @@ public final class ReservationRoutes {
     private static final int MAX_BULK_BODY_BYTES = 256 << 10;
 
     private final BrokerService broker;
-    private final String domain;
+    private final DocumentContext.Factory contexts;
     private final ApiCounters counters;
     private final Listings listings;
 
-    public ReservationRoutes(String domain, BrokerService broker, ApiCounters counters, Listings listings) {
+    public ReservationRoutes(
+            DocumentContext.Factory contexts, BrokerService broker, ApiCounters counters, Listings listings) {
         this.broker = broker;
-        this.domain = domain;
+        this.contexts = contexts;
         this.counters = counters;
         this.listings = listings;
     }
@@ -109,7 +110,7 @@ public final class ReservationRoutes {
             sendWrittenOff(call);
             return;
         }
-        DocumentContext context = DocumentContext.create(domain, broker.getLocalView());
+        DocumentContext context = contexts.createContext(broker.getLocalView());
         call.respondJson(
                 status, countRows(group), group, json -> ReservationDocuments.writeGroup(json, context, group));
     }
@@ -151,7 +152,7 @@ public final class ReservationRoutes {
 
     private void createQuote(ApiCall call, ReservationRequest request) {
         call.<Reservation>callBroker(callback -> broker.quote(getCustomer(call), request, callback), quote -> {
-            DocumentContext context = DocumentContext.create(domain, broker.getLocalView());
+            DocumentContext context = contexts.createContext(broker.getLocalView());
             call.respondJson(200, json -> ReservationDocuments.writeQuote(json, context, quote));
         });
     }
@@ -160,8 +161,7 @@ public final class ReservationRoutes {
         ReservationQuery query = ReservationQuery.parse(call.parseQuery(), kind);
         String customer = getCustomer(call);
         call.<Long>callBrokerInline(callback -> broker.awaitReservationListing(customer, callback), nowMs -> {
-            DocumentContext context =
-                    new DocumentContext(domain, broker.getLocalView().getTopology(), nowMs / 1_000);
+            DocumentContext context = contexts.createContext(broker.getLocalView(), nowMs);
             listings.streamSnapshot(
                     call,
                     HttpHeaderValues.APPLICATION_JSON,
@@ -187,7 +187,7 @@ public final class ReservationRoutes {
             sendWrittenOff(call);
             return;
         }
-        DocumentContext context = DocumentContext.create(domain, broker.getLocalView());
+        DocumentContext context = contexts.createContext(broker.getLocalView());
         call.respondJson(status, json -> ReservationDocuments.writeReservation(json, context, reservation));
     }
 

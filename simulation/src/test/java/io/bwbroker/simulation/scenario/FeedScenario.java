@@ -118,7 +118,8 @@ final class FeedScenario {
     }
 
     Topology getTopology() {
-        return scenario.getLeader("d0").getBroker().getLocalView().getTopology();
+        return new Topology(
+                scenario.getLeader("d0").getBroker().getLocalView().getConfig().getDirectory());
     }
 
     /** Reads the checker's copy of the store, so that it also finds a reservation that the feed has lost. */
