@@ -148,6 +148,29 @@ class LeadershipTest(ClusterTestCase):
                 time.sleep(OBSERVATION_S + 1)
             time.sleep(1)
 
+    def test_leadership_returns_to_the_preferred_node(self):
+        first, second = self.followers
+
+        def prefer_leaders(*arguments):
+            result = self.cluster.run_command("carrier", "prefer-leader", "--domain", "hub", *arguments)
+            self.assertEqual(result.returncode, 0, result.stderr)
+            return result.stdout
+
+        def wait_for_leader(node):
+            wait_until(f"node={node.id} leads", lambda: self.list_leaders([node]), timeout_s=120)
+
+        self.addCleanup(prefer_leaders, "--clear")
+        with self.run_second_customer("site-east"):
+            prefer_leaders(first.id, second.id)
+            wait_for_leader(first)
+            first.kill_process()
+            wait_for_leader(second)
+            first.replace_data(None)
+            start_processes([first])
+            wait_for_leader(first)
+        self.assertIn(f"{first.id}, {second.id}", prefer_leaders())
+        self.assertIn("no preferred leader", prefer_leaders("--clear"))
+
     def test_transfer_reaches_its_target(self):
         hub = self.domains["hub"]
         targets = [*reversed(self.followers), self.leader]

@@ -1140,6 +1140,32 @@ paths:
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/preferred-leaders:
+    get:
+      operationId: getPreferredLeaders
+      tags: [operator]
+      summary: Get the nodes that are preferred as the leader
+      responses:
+        "200":
+          description: The preference.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PreferredLeaders"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: setPreferredLeaders
+      tags: [operator]
+      summary: Replace the nodes that are preferred as the leader
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/PreferredLeaders"}}}
+      responses:
+        "200":
+          description: The change is durable. Leadership moves afterwards.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PreferredLeaders"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/domain/leader-transfer:
     post:
       operationId: transferLeadership
@@ -2337,6 +2363,15 @@ components:
       additionalProperties: false
       properties:
         target: {type: string, description: The ID of the node that is to lead.}
+    PreferredLeaders:
+      type: object
+      additionalProperties: true
+      required: [nodes]
+      properties:
+        nodes:
+          type: array
+          items: {type: string}
+          description: Distinct node IDs. The leader is the first of them that is healthy. An empty list prefers none.
     CaCertificates:
       type: object
       additionalProperties: true

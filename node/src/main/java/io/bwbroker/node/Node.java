@@ -31,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.Properties;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -138,7 +139,8 @@ final class Node {
                 peers.getNeighbours(),
                 diskMonitor::getUsage,
                 ApiLimits.DEFAULT);
-        environment.setConfigListener(api::onConfigChanged);
+        environment.setConfigListener(this::onConfigChanged);
+        updatePreferredLeaders();
         // Off by default because G1 bounds its garbage without a full collection; turn it on with the serial collector.
         // See journal/decisions/long-life.md.
         if (new NodeSettings(properties).readBoolean("trimHeap", false)) {
@@ -221,6 +223,20 @@ final class Node {
         if (!Uninterruptibles.awaitUninterruptibly(closed, Duration.ofMillis(STOP_TIMEOUT_MS))) {
             LOGGER.warn("event=stop_timed_out timeout_ms={}", STOP_TIMEOUT_MS);
         }
+    }
+
+    private void onConfigChanged() {
+        api.onConfigChanged();
+        executeOnStateThread(this::updatePreferredLeaders);
+    }
+
+    private void updatePreferredLeaders() {
+        List<String> memberIds =
+                config.members().stream().map(NodeConfig.Member::id).toList();
+        replica.setPreferredLeaders(broker.getLocalView().getConfig().getPreferredLeaders().getNodesList().stream()
+                .map(memberIds::indexOf)
+                .filter(index -> index >= 0)
+                .toList());
     }
 
     private void onStatusChanged(Replica.Status status) {

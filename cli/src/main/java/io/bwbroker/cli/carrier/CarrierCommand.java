@@ -27,6 +27,7 @@ import picocli.CommandLine.Parameters;
             CarrierStatementCommand.class,
             TokenCommand.class,
             CertificateCommand.class,
+            PreferLeaderCommand.class,
             RestartCommand.class,
             ReplaceNodeCommand.class,
             BackupCommand.class,

@@ -112,6 +112,7 @@ public final class ConfigEditor {
             case SET_CA_CERTIFICATES ->
                 own.clearCaCertificates()
                         .addAllCaCertificates(change.getSetCaCertificates().getCertificatesList());
+            case SET_PREFERRED_LEADERS -> result.setPreferredLeaders(change.getSetPreferredLeaders());
             case PUT_OUTAGE ->
                 result.clearOutages()
                         .addAllOutages(putElement(

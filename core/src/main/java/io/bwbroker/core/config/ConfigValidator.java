@@ -105,6 +105,8 @@ public final class ConfigValidator {
                 checkLinkIdsUnused(domainId, Set.of(change.getAddSite().getId()), config.getDirectory());
             }
             case SET_NODE_ADDRESS, SET_CA_CERTIFICATES -> validateNodesAndAuthorities(own);
+            case SET_PREFERRED_LEADERS ->
+                validatePreferredLeaders(change.getSetPreferredLeaders().getNodesList(), own);
             case PUT_OUTAGE -> {
                 if (!change.getPutOutage().hasWithdrawnAtS()) {
                     validateWindow(ConfigEditor.createWindow(change.getPutOutage()), isOwnLink);
@@ -119,6 +121,21 @@ public final class ConfigValidator {
                     CHANGE_NOT_SET -> {}
         }
         return changed;
+    }
+
+    private static void validatePreferredLeaders(List<String> nodeIds, DomainDescriptor own) {
+        List<String> memberIds =
+                own.getNodesList().stream().map(NodeAddress::getId).toList();
+        for (int index = 0; index < nodeIds.size(); index++) {
+            String nodeId = nodeIds.get(index);
+            if (!memberIds.contains(nodeId)) {
+                throw new InvalidInputException(
+                        "nodes[" + index + "]", "must be one of " + String.join(", ", memberIds));
+            }
+            if (nodeIds.indexOf(nodeId) < index) {
+                throw new InvalidInputException("nodes[" + index + "]", "repeats " + nodeId);
+            }
+        }
     }
 
     /** Checks new terms. It compiles their rules, which is slow the first time for each {@code terms} object. */

@@ -58,13 +58,26 @@ public final class ClusterCommand {
                 description = "Puts these domains on these hosts instead, as in d01,d02=h1,h2,h3. Repeatable.")
         private List<String> pins = new ArrayList<>();
 
+        @Option(
+                names = "--leader-hosts",
+                split = ",",
+                paramLabel = "HOST",
+                description =
+                        "Spreads the preferred leaders over these hosts, such as those of one site (default: all).")
+        private List<String> leaderHosts = new ArrayList<>();
+
         @Option(names = "--data-root", paramLabel = "DIR", description = "Puts each data directory at DIR/NODE_ID.")
         private @Nullable Path dataRoot;
 
         @Override
         public Integer call() throws IOException {
             Placement placement = new Placement(
-                    options.getBasePort(), hosts, ClusterOptions.parsePins(pins), dataRoot, options.getDelays());
+                    options.getBasePort(),
+                    hosts,
+                    ClusterOptions.parsePins(pins),
+                    dataRoot,
+                    options.getDelays(),
+                    options.getLeaders(leaderHosts));
             createCluster(directory, options.loadFederation(), placement);
             return 0;
         }
@@ -134,7 +147,9 @@ public final class ClusterCommand {
                         + " holds no cluster; --host needs a copy of a directory from `cluster init --hosts`");
             }
             Federation federation = options.loadFederation();
-            Placement placement = Placement.createLocal(options.getBasePort()).withDelays(options.getDelays());
+            Placement placement = Placement.createLocal(options.getBasePort())
+                    .withDelays(options.getDelays())
+                    .withLeaders(options.getLeaders(List.of()));
             if (!skipsMemoryCheck) {
                 MachineResources.checkMemory(federation.getNodeCount(), 0);
             }

@@ -5,6 +5,7 @@ import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.nodes.ClusterDirectory;
 import io.bwbroker.cli.support.nodes.EmulatedDelays;
 import io.bwbroker.cli.support.nodes.Federation;
+import io.bwbroker.cli.support.nodes.LeaderPlacement;
 import io.bwbroker.cli.support.nodes.Placement;
 import io.bwbroker.cli.support.nodes.TopologyFile;
 import io.bwbroker.lab.topology.Preset;
@@ -45,6 +46,16 @@ final class ClusterOptions {
             description = "Emulates distance: delays each border by its links' least delay_us.")
     private boolean delaysBorders;
 
+    @Option(
+            names = "--leader-node",
+            paramLabel = "N",
+            description = "Prefers node number N of each domain as its leader, or the last node of a smaller domain.")
+    private @Nullable Integer leaderNode;
+
+    LeaderPlacement getLeaders(List<String> leaderHosts) {
+        return new LeaderPlacement(leaderHosts, leaderNode);
+    }
+
     EmulatedDelays getDelays() {
         return new EmulatedDelays(nodeDelayUs == null ? 0 : nodeDelayUs, delaysBorders);
     }
@@ -74,6 +85,9 @@ final class ClusterOptions {
         if (basePort != null && basePort != existingBasePort) {
             throw new CommandException(directory.path() + " holds a cluster with --base-port " + existingBasePort
                     + ", not " + basePort + "; omit the option to start it, or choose another --dir");
+        }
+        if (leaderNode != null) {
+            System.err.println("warning: --leader-node applies only to a new cluster; use `carrier prefer-leader`");
         }
         if ((nodeDelayUs != null || delaysBorders) && !hasSameDelays(directory)) {
             throw new CommandException(directory.path()

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.InetAddresses;
 import io.bwbroker.cli.support.nodes.Federation;
+import io.bwbroker.cli.support.nodes.LeaderPlacement;
 import io.bwbroker.cli.support.nodes.MachineResources;
 import io.bwbroker.cli.support.nodes.Placement;
 import io.bwbroker.lab.topology.Preset;
@@ -32,6 +33,46 @@ class PlacementTest {
         assertThat(members.stream().flatMap(member -> Stream.of(member.apiPort(), member.peerPort())))
                 .doesNotHaveDuplicates()
                 .allMatch(port -> port < MachineResources.FIRST_EPHEMERAL_PORT);
+    }
+
+    private static Map<String, Long> countLeadersByHost(Placement placement, Federation federation) {
+        Map<String, String> leadersByDomain = placement.assignLeaders(federation);
+        return listMembers(placement.assignAddresses(federation)).stream()
+                .filter(member -> leadersByDomain.containsValue(member.id()))
+                .collect(Collectors.groupingBy(Member::host, Collectors.counting()));
+    }
+
+    @Test
+    void leadersAreSpreadOverAllHostsOrTheNamedOnes() {
+        Federation federation = Preset.JELVANE.generateFederation();
+        List<String> hosts = List.of("a1", "b1", "c1", "a2", "b2", "c2");
+        Placement placement = new Placement(10_000, hosts, Map.of(), null);
+
+        assertThat(countLeadersByHost(placement, federation).values())
+                .hasSize(6)
+                .allMatch(count -> Math.abs(count - 10) <= 1);
+        assertThat(countLeadersByHost(
+                        placement.withLeaders(new LeaderPlacement(List.of("b1", "b2"), null)), federation))
+                .containsOnlyKeys("b1", "b2")
+                .allSatisfy((_, count) -> assertThat(count).isBetween(28L, 32L));
+        assertThatThrownBy(() -> placement
+                        .withLeaders(new LeaderPlacement(List.of("d1"), null))
+                        .assignLeaders(federation))
+                .hasMessageContaining("--leader-hosts names d1");
+        assertThatThrownBy(() -> placement
+                        .withLeaders(new LeaderPlacement(List.of("a1"), null))
+                        .assignLeaders(federation))
+                .hasMessageContaining("has no node on --leader-hosts");
+    }
+
+    @Test
+    void localDomainsPreferALeaderOnlyOnRequest() {
+        Placement placement = Placement.createLocal(10_000);
+
+        assertThat(placement.assignLeaders(SMALL)).isEmpty();
+        assertThat(placement.withLeaders(new LeaderPlacement(List.of(), 2)).assignLeaders(SMALL))
+                .hasSize(6)
+                .allSatisfy((domainId, nodeId) -> assertThat(nodeId).isEqualTo(domainId + "-n2"));
     }
 
     @Test

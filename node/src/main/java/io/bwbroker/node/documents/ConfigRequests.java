@@ -9,6 +9,7 @@ import io.bwbroker.proto.LinkUpdate;
 import io.bwbroker.proto.LinkUpdateOrBuilder;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.NodeAddress;
+import io.bwbroker.proto.PreferredLeaders;
 import java.util.List;
 
 /** Parses the flat bodies of operator calls. {@code id} comes from the path. */
@@ -104,6 +105,14 @@ public final class ConfigRequests {
                 .setApiPort(getPort(body.getField("api_port")))
                 .setPeerPort(getPort(body.getField("peer_port")))
                 .build();
+    }
+
+    public static PreferredLeaders parsePreferredLeaders(byte[] bytes) {
+        JsonReader nodes = JsonReader.parseBody(bytes, List.of("nodes")).getField("nodes");
+        if (!nodes.isPresent()) {
+            throw nodes.createError("is missing; an empty list clears the preference");
+        }
+        return PreferredLeaders.newBuilder().addAllNodes(nodes.getStrings()).build();
     }
 
     private static int getPort(JsonReader field) {

@@ -16,6 +16,7 @@ import io.bwbroker.node.http.ApiCall;
 import io.bwbroker.node.http.Route;
 import io.bwbroker.node.http.RouteTable;
 import io.bwbroker.node.http.transport.Response;
+import io.bwbroker.node.json.Json;
 import io.bwbroker.node.json.ProtoJson;
 import io.bwbroker.node.security.Pem;
 import io.bwbroker.node.security.TokenGenerator;
@@ -29,6 +30,7 @@ import io.bwbroker.proto.LinkCapacity;
 import io.bwbroker.proto.LinkUpdate;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.NodeAddress;
+import io.bwbroker.proto.PreferredLeaders;
 import io.bwbroker.proto.Terms;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
@@ -75,6 +77,8 @@ public final class ConfigRoutes {
                 .withMaxBodyBytes(Limits.MAX_CONFIG_BYTES));
         routes.add(createEditRoute("PUT", "nodes/{id}", ConfigRoutes::setNodeAddress));
         routes.add(createEditRoute("PUT", "ca-certificates", ConfigRoutes::setCaCertificates));
+        routes.add(createRoute("GET", "preferred-leaders", ConfigRoutes::sendPreferredLeaders));
+        routes.add(createEditRoute("PUT", "preferred-leaders", ConfigRoutes::setPreferredLeaders));
     }
 
     private static Route createRoute(String method, String name, Consumer<ApiCall> handler) {
@@ -216,6 +220,19 @@ public final class ConfigRoutes {
                 parseMessage(call, CaCertificates.newBuilder()).build();
         checkCertificates("certificates", certificates.getCertificatesList());
         return new Edit(ConfigChange.newBuilder().setSetCaCertificates(certificates), describeMessage(certificates));
+    }
+
+    private static void sendPreferredLeaders(ApiCall call) {
+        call.read(view -> view.getConfig().getPreferredLeaders(), leaders -> call.respond(describeLeaders(leaders)));
+    }
+
+    private static Edit setPreferredLeaders(ApiCall call) {
+        PreferredLeaders leaders = ConfigRequests.parsePreferredLeaders(call.getBody());
+        return new Edit(ConfigChange.newBuilder().setSetPreferredLeaders(leaders), describeLeaders(leaders));
+    }
+
+    private static Response describeLeaders(PreferredLeaders leaders) {
+        return Response.createJson(200, json -> Json.writeStrings(json, "nodes", leaders.getNodesList()));
     }
 
     private static void checkCertificates(String field, List<String> certificates) {

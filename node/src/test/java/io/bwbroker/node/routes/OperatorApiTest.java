@@ -209,6 +209,19 @@ class OperatorApiTest extends ThreadingFixture {
     }
 
     @Test
+    void storesPreferredLeaders() {
+        String path = "/v1/domain/preferred-leaders";
+        assertThat(operator.get(path).expectJson(200).get("nodes")).isEmpty();
+        operator.send("PUT", path, "{\"nodes\": [\"d01-n1\"]}").expectJson(200);
+        operator.send("PUT", path, "{}").expectInvalid("nodes");
+        operator.send("PUT", path, "{\"nodes\": [\"d02-n1\"]}").expectInvalid("nodes[0]");
+        operator.send("PUT", path, "{\"nodes\": [\"d01-n1\", \"d01-n1\"]}").expectInvalid("nodes[1]");
+        assertThat(operator.get(path).expectJson(200).get("nodes")).hasToString("[\"d01-n1\"]");
+        operator.send("PUT", path, "{\"nodes\": []}").expectJson(200);
+        assertThat(operator.get(path).expectJson(200).get("nodes")).isEmpty();
+    }
+
+    @Test
     void transfersLeadershipOnLeader() {
         operator.send("POST", "/v1/domain/leader-transfer", "").expectJson(202);
         waitUntil(() -> domain.nodes.getFirst().transferCount.get() == 1);

@@ -74,8 +74,14 @@ sealed interface GroupMessage {
     /** Asks a follower to probe {@code neighbours}, and to measure its packet loss if {@code measuresLoss}. */
     record HealthRequest(BitSet neighbours, boolean measuresLoss) implements GroupMessage {}
 
-    /** {@code lossCount} of the latest {@code messageCount} messages to the other followers, or of the answers, were lost. */
-    record HealthReport(BitSet reachableNeighbours, int syncMs, int messageCount, int lossCount)
+    /**
+     * {@code lossCount} of the latest {@code messageCount} messages to the other followers, or of the answers, were lost.
+     *
+     * @param ready whether the sender has caught up with its leader
+     * @param formatVersion the one that the sender would write as the leader
+     */
+    record HealthReport(
+            BitSet reachableNeighbours, int syncMs, int messageCount, int lossCount, boolean ready, int formatVersion)
             implements GroupMessage {}
 
     /** Asks for a {@link LossReport}. */

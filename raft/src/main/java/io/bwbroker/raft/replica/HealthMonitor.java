@@ -1,5 +1,6 @@
 package io.bwbroker.raft.replica;
 
+import io.bwbroker.core.state.DomainState;
 import io.bwbroker.raft.log.DurableRaftLog;
 import io.bwbroker.raft.replica.GroupMessage.HealthReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
@@ -12,7 +13,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Watches the leader's own health. While the leader lacks a neighbour, syncs slowly or loses packets,
  * it asks its followers for the same measurements, and hands over to one that stays clearly better. A fault that the
- * followers share therefore moves nothing. See journal/decisions/leader-health.md.
+ * followers share therefore moves nothing. It also asks the followers that its {@link LeaderPreference} ranks higher, and hands over to one
+ * that stays no worse. See journal/decisions/leader-health.md.
  */
 final class HealthMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(HealthMonitor.class);
@@ -45,6 +47,9 @@ final class HealthMonitor {
 
     static final int MAX_FOLLOWER_LOSS_COUNT = 2;
 
+    /** A preferred follower must have the entries of this age. A lazy one gets them with the next heartbeat. */
+    private static final long MAX_REPLICATION_LAG_MS = 750;
+
     /** {@code syncMs} and {@code lossRate} are 0 unless they are bad. */
     private record Health(BitSet missingNeighbours, int syncMs, double lossRate) {
         static final Health GOOD = new Health(new BitSet(), 0, 0);
@@ -60,6 +65,11 @@ final class HealthMonitor {
         boolean isSuccessorCandidate;
         /** Since when every report has been better, or 0. */
         long betterSinceMs;
+
+        /** Where the leader's log ended at {@code catchUpStartMs}. */
+        long catchUpOffset;
+
+        long catchUpStartMs;
     }
 
     private final NetworkProbe probe;
@@ -70,6 +80,8 @@ final class HealthMonitor {
     private final LeadershipTransfer transfer;
     private final FetchScheduler fetches;
     private final LossCounters lossCounters;
+    private final LeaderPreference preference;
+    private final RaftEngine engine;
     private final Follower[] followers;
     /** The term that the following fields describe. */
     private int term = -1;
@@ -80,17 +92,21 @@ final class HealthMonitor {
     private long checkedStallCount;
     private long probingStartMs;
     private long nextProbeMs;
+    private boolean askingFollowers;
 
     HealthMonitor(
             ReplicaEnvironment environment,
             ReplicaClock clock,
             DurableRaftLog log,
-            QuorumState quorum,
+            RaftEngine engine,
             MemberLinks links,
             LeadershipTransfer transfer,
             FetchScheduler fetches,
-            LossCounters lossCounters) {
-        this.quorum = quorum;
+            LossCounters lossCounters,
+            LeaderPreference preference) {
+        this.engine = engine;
+        this.preference = preference;
+        this.quorum = engine.getQuorum();
         this.probe = environment.networkProbe();
         this.clock = clock;
         this.log = log;
@@ -112,20 +128,24 @@ final class HealthMonitor {
         if (term != quorum.epoch()) {
             term = quorum.epoch();
             health = Health.GOOD;
+            askingFollowers = false;
             lossMeter.reset();
             nextCheckMs = nowMs + START_DELAY_MS;
         }
         if (nowMs >= nextCheckMs) {
             nextCheckMs = nowMs + CHECK_INTERVAL_MS;
             health = measureHealth();
+            askingFollowers = false;
             for (int index = 0; index < followers.length; index++) {
                 Follower follower = followers[index];
                 if (health.isGood() || nowMs - follower.lastReportMs > MESSAGE_LIFETIME_MS) {
                     follower.isSuccessorCandidate = false;
                     follower.betterSinceMs = 0;
                 }
-                if (!health.isGood()) {
-                    links.sendMessage(index, new HealthRequest(selectNeighbours(follower), health.lossRate > 0));
+                if (!health.isGood() || isPreferredCandidate(index)) {
+                    askingFollowers = true;
+                    boolean measuresLoss = health.lossRate > 0 || preference.isLossSuspected(index);
+                    links.sendMessage(index, new HealthRequest(selectNeighbours(index), measuresLoss));
                 }
             }
         }
@@ -136,7 +156,7 @@ final class HealthMonitor {
             }
             return nextProbeMs - nowMs;
         }
-        return health.isGood() ? ReplicaClock.NO_DEADLINE_MS : nextCheckMs - nowMs;
+        return askingFollowers ? nextCheckMs - nowMs : ReplicaClock.NO_DEADLINE_MS;
     }
 
     void handleReport(int senderIndex, MessageHeader header, HealthReport report) {
@@ -146,6 +166,9 @@ final class HealthMonitor {
         Follower follower = followers[senderIndex];
         long nowMs = clock.getElapsedMs();
         follower.lastReportMs = nowMs;
+        if (preference.isPreferred(senderIndex)) {
+            checkPreferredFollower(senderIndex, header, report);
+        }
         // A follower that has stalled repeatedly shares a starved machine, where timings say little.
         boolean faster = header.lagMs() < ReplicaClock.LAG_UNIT_MS && isFaster(report);
         follower.isSuccessorCandidate = header.canSucceedLeader()
@@ -164,6 +187,42 @@ final class HealthMonitor {
             LOGGER.warn("Handing leadership to member {}: this node has {}, that one {}", senderIndex, health, report);
             follower.betterSinceMs = 0;
             transfer.beginTransfer(senderIndex);
+        }
+    }
+
+    private boolean isPreferredCandidate(int memberIndex) {
+        return preference.isPreferred(memberIndex) && links.isVoterConnected(memberIndex);
+    }
+
+    private void checkPreferredFollower(int memberIndex, MessageHeader header, HealthReport report) {
+        Follower follower = followers[memberIndex];
+        long nowMs = clock.getElapsedMs();
+        boolean isDiskSlow =
+                report.syncMs() >= Math.max(SLOW_SYNC_MS, 2 * log.getSyncTimer().getUpperBoundMs());
+        if (header.records().get(memberIndex).logOffset() >= follower.catchUpOffset) {
+            if (isDiskSlow && follower.catchUpOffset == log.endOffset().offset() && !transfer.isInProgress()) {
+                // An idle follower would report its last syncs for ever.
+                engine.appendRecord(EntrySerde.BARRIER);
+            }
+            follower.catchUpOffset = log.endOffset().offset();
+            follower.catchUpStartMs = nowMs;
+        }
+        boolean healthy = header.canSucceedLeader()
+                && report.ready()
+                // A later format would lock out the members that have not been upgraded yet.
+                && report.formatVersion() == DomainState.FORMAT_VERSION
+                && nowMs - follower.catchUpStartMs < MAX_REPLICATION_LAG_MS
+                && header.lagMs() < Math.max(ReplicaClock.LAG_UNIT_MS, 2 * clock.getLocalLagMs())
+                && report.reachableNeighbours().cardinality()
+                        >= probe.getNeighbourCount() - health.missingNeighbours.cardinality()
+                && !isDiskSlow
+                && (report.lossCount() <= MAX_FOLLOWER_LOSS_COUNT
+                        || report.lossCount()
+                                < Math.max(MIN_LOSS_RATE / 2, health.lossRate / 2) * report.messageCount());
+        if (preference.recordHealth(memberIndex, healthy) && !transfer.isInProgress()) {
+            LOGGER.info("Handing leadership to the preferred member {}", memberIndex);
+            preference.recordTransfer(memberIndex);
+            transfer.beginTransfer(memberIndex);
         }
     }
 
@@ -195,8 +254,8 @@ final class HealthMonitor {
         return beginning || continuing ? lossRate : 0;
     }
 
-    private BitSet selectNeighbours(Follower follower) {
-        if (!follower.isSuccessorCandidate) {
+    private BitSet selectNeighbours(int memberIndex) {
+        if (!followers[memberIndex].isSuccessorCandidate && !preference.isPreferred(memberIndex)) {
             return health.missingNeighbours;
         }
         BitSet allNeighbours = new BitSet();

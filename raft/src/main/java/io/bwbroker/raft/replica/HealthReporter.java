@@ -1,9 +1,11 @@
 package io.bwbroker.raft.replica;
 
+import io.bwbroker.core.state.DomainState;
 import io.bwbroker.raft.log.DurableRaftLog;
 import io.bwbroker.raft.replica.GroupMessage.HealthReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
 import java.util.BitSet;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.raft.QuorumState;
 
 /** The follower's side of {@link HealthMonitor}. It measures only what its leader asks for, and only while it asks. */
@@ -21,6 +23,7 @@ final class HealthReporter {
     private final LossCounters lossCounters;
     private final LossMeter lossMeter;
     private final UplinkMonitor uplinkMonitor;
+    private final BooleanSupplier ready;
 
     /** The leader that is asking, or -1. */
     private int leaderIndex = -1;
@@ -36,7 +39,9 @@ final class HealthReporter {
             QuorumState quorum,
             MemberLinks links,
             LossCounters lossCounters,
-            UplinkMonitor uplinkMonitor) {
+            UplinkMonitor uplinkMonitor,
+            BooleanSupplier ready) {
+        this.ready = ready;
         this.environment = environment;
         this.clock = clock;
         this.log = log;
@@ -70,7 +75,14 @@ final class HealthReporter {
         // A throttled uplink delays entries as a slow disk does, so the leader's disk must not hand the role back.
         int syncMs = Math.max(log.getSyncTimer().getUpperBoundMs(), uplinkMonitor.getRecentEntryDelayMs());
         links.sendMessage(
-                senderIndex, new HealthReport(probe.findReachableNeighbours(), syncMs, messageCount, lossCount));
+                senderIndex,
+                new HealthReport(
+                        probe.findReachableNeighbours(),
+                        syncMs,
+                        messageCount,
+                        lossCount,
+                        ready.getAsBoolean(),
+                        DomainState.FORMAT_VERSION));
     }
 
     /** Sends the messages of a loss measurement to the other followers. Returns the delay until more work is due. */

@@ -66,7 +66,7 @@ final class MessageCodec {
     private static final byte UPLINK_REPORT_EXTENSION = 15;
     private static final byte DISK_REPORT_EXTENSION = 63;
     private static final byte FIRST_LIVE_TERM_EXTENSION = 80;
-    /** That of the previous release, whose chunk requests end before this field, and which ignores it. */
+    /** That of the previous release, whose messages end before this field, and which ignores it. */
     private static final int UNANNOUNCED_FORMAT_VERSION = 4;
     /** An upper bound of the type byte and the fixed-size fields of any message. */
     private static final int MAX_FIXED_BYTES = 56;
@@ -99,7 +99,9 @@ final class MessageCodec {
                 encodeExtension(header, HEALTH_REPORT_EXTENSION, report.reachableNeighbours())
                         .putInt(report.syncMs())
                         .putInt(report.messageCount())
-                        .putInt(report.lossCount());
+                        .putInt(report.lossCount())
+                        .put((byte) (report.ready() ? 1 : 0))
+                        .putInt(report.formatVersion());
             case TransferProgress progress ->
                 header.encode(MAX_FIXED_BYTES)
                         .put(HEARTBEAT)
@@ -189,7 +191,7 @@ final class MessageCodec {
                         input.getLong(),
                         input.getInt(),
                         new LogPosition(input.getLong(), input.getInt()),
-                        input.hasRemaining() ? input.getInt() : UNANNOUNCED_FORMAT_VERSION);
+                        decodeFormatVersion(input));
             case CHUNK_RESPONSE ->
                 new ChunkResponse(
                         input.getLong(),
@@ -237,7 +239,13 @@ final class MessageCodec {
         return switch (input.get()) {
             case HEALTH_REQUEST_EXTENSION -> new HealthRequest(decodeBits(input), input.get() != 0);
             case HEALTH_REPORT_EXTENSION ->
-                new HealthReport(decodeBits(input), input.getInt(), input.getInt(), input.getInt());
+                new HealthReport(
+                        decodeBits(input),
+                        input.getInt(),
+                        input.getInt(),
+                        input.getInt(),
+                        input.hasRemaining() && input.get() != 0,
+                        decodeFormatVersion(input));
             case TRANSFER_PROGRESS_EXTENSION -> new TransferProgress(input.hasRemaining() && input.get() != 0);
             case KEEP_ALIVE_EXTENSION -> new KeepAlive();
             case UPLINK_REQUEST_EXTENSION -> new UplinkRequest(input.getInt(), input.getInt());
@@ -255,6 +263,10 @@ final class MessageCodec {
             case TERM_ENDS_EXTENSION -> new TermEnds(input.slice());
             default -> new Heartbeat();
         };
+    }
+
+    private static int decodeFormatVersion(ByteBuffer input) {
+        return input.hasRemaining() ? input.getInt() : UNANNOUNCED_FORMAT_VERSION;
     }
 
     private static BitSet decodeBits(ByteBuffer input) {

@@ -43,6 +43,7 @@ record MessageRouter(
         ForkDetector forks,
         HealthMonitor healthMonitor,
         HealthReporter healthReporter,
+        LeaderPreference preference,
         UplinkMonitor uplinkMonitor,
         UplinkTester uplinkTester,
         LossCounters lossCounters,
@@ -213,6 +214,7 @@ record MessageRouter(
         elections.handleDisconnect(memberIndex);
         unanimousElection.handleDisconnect(memberIndex);
         transfer.handleDisconnect(memberIndex);
+        preference.handleDisconnect(memberIndex);
         uplinkMonitor.handleDisconnect(memberIndex);
         uplinkTester.handleDisconnect(memberIndex);
         diskSpace.handleDisconnect(memberIndex);

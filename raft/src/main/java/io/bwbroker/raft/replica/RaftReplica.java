@@ -42,6 +42,7 @@ public final class RaftReplica implements Replica {
     private final ElectionCoordinator elections;
     private final UnanimousElection unanimousElection;
     private final LeadershipTransfer transfer;
+    private final LeaderPreference preference;
     private final UplinkMonitor uplinkMonitor;
     private final DivergenceGuard divergence;
     private final ForkDetector forks;
@@ -90,10 +91,18 @@ public final class RaftReplica implements Replica {
         divergence = new DivergenceGuard(metadata, log, applier);
         forks = new ForkDetector(environment, log, applier, termHistory);
         LossCounters lossCounters = new LossCounters(environment, clock, links);
+        preference = new LeaderPreference(environment, clock, links);
         HealthMonitor healthMonitor =
-                new HealthMonitor(environment, clock, log, quorum, links, transfer, fetches, lossCounters);
-        HealthReporter healthReporter =
-                new HealthReporter(environment, clock, log, quorum, links, lossCounters, uplinkMonitor);
+                new HealthMonitor(environment, clock, log, engine, links, transfer, fetches, lossCounters, preference);
+        HealthReporter healthReporter = new HealthReporter(
+                environment,
+                clock,
+                log,
+                quorum,
+                links,
+                lossCounters,
+                uplinkMonitor,
+                () -> getStatus().ready());
         elections = new ElectionCoordinator(
                 environment,
                 options,
@@ -139,6 +148,7 @@ public final class RaftReplica implements Replica {
                 forks,
                 healthMonitor,
                 healthReporter,
+                preference,
                 uplinkMonitor,
                 uplinkTester,
                 lossCounters,
@@ -320,6 +330,7 @@ public final class RaftReplica implements Replica {
         if (leaderIndex >= 0 && quorum.epoch() != lastTermWithLeader) {
             lastTermWithLeader = quorum.epoch();
             leaderChangeCount++;
+            preference.recordLeader(leaderIndex);
             LOGGER.info("Member {} leads term {}", leaderIndex, lastTermWithLeader);
         }
         status = new Status(role, quorum.epoch(), leaderIndex, ready);
@@ -398,6 +409,11 @@ public final class RaftReplica implements Replica {
         if (targetIndex != environment.localIndex() && canLead(targetIndex)) {
             beginTransfer(targetIndex);
         }
+    }
+
+    /** Makes the first healthy one of {@code memberIndexes} the leader. Every member must be given the same list. */
+    public void setPreferredLeaders(List<Integer> memberIndexes) {
+        preference.setPreferredIndexes(memberIndexes);
     }
 
     @Override

@@ -35,12 +35,13 @@ class RandomFaultTest {
         new Run(seed, true).execute();
     }
 
-    /** Several entries are in flight, and each pair of members has its own distance. */
+    /** Several entries are in flight, and each pair of members has its own distance. One member is the preferred leader. */
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("getSeeds")
     void distantMembersAgreeAndRecover(long seed) {
         Run run = new Run(seed, true);
         run.separateMembers();
+        run.group.setPreferredLeaders(run.memberCount - 1);
         run.execute();
     }
 

@@ -45,6 +45,7 @@ public final class SimulatedGroup<M extends StateMachine> {
     private final Function<SimulatedProcess, M> stateMachineFactory;
     private final SimulatedNetwork network;
     private int processorLoadPercent;
+    private List<Integer> preferredLeaders = List.of();
     private final List<Member> members = new ArrayList<>();
 
     public SimulatedGroup(
@@ -142,7 +143,9 @@ public final class SimulatedGroup<M extends StateMachine> {
                 new Random(random.nextLong()),
                 process::executeAfterDiskAccess,
                 process::execute);
-        process.start(new RaftReplica(environment, process.getStorage(), member.stateMachine, options));
+        RaftReplica replica = new RaftReplica(environment, process.getStorage(), member.stateMachine, options);
+        replica.setPreferredLeaders(preferredLeaders);
+        process.start(replica);
     }
 
     /** Kills the process. Its connections close, and its unsynced log writes survive. */
@@ -251,6 +254,15 @@ public final class SimulatedGroup<M extends StateMachine> {
     /** Closes the connection between two members. It reopens by itself. */
     public void resetConnection(int index, int peerIndex) {
         network.resetConnection(index, peerIndex);
+    }
+
+    void setPreferredLeaders(Integer... memberIndexes) {
+        preferredLeaders = List.of(memberIndexes);
+        for (Member member : members) {
+            if (member.process != null) {
+                ((RaftReplica) member.process.getReplica()).setPreferredLeaders(preferredLeaders);
+            }
+        }
     }
 
     void setProcessorLoadPercent(int percent) {

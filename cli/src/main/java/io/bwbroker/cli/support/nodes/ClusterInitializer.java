@@ -34,6 +34,7 @@ public final class ClusterInitializer {
     private final EmulatedDelays delays;
     private final boolean writesTopology;
     private final Map<String, List<Member>> membersByDomain;
+    private final Map<String, String> leadersByDomain;
     private final Path marker;
 
     public ClusterInitializer(ClusterDirectory directory, Federation federation, Placement placement) {
@@ -41,6 +42,7 @@ public final class ClusterInitializer {
                 directory,
                 federation,
                 placement.assignAddresses(federation),
+                placement.assignLeaders(federation),
                 placement.dataRoot(),
                 placement.delays(),
                 true);
@@ -52,6 +54,7 @@ public final class ClusterInitializer {
                 directory,
                 federation,
                 Map.of(federation.domains().getFirst().id(), members),
+                Map.of(),
                 null,
                 EmulatedDelays.NONE,
                 false);
@@ -61,12 +64,14 @@ public final class ClusterInitializer {
             ClusterDirectory directory,
             Federation federation,
             Map<String, List<Member>> membersByDomain,
+            Map<String, String> leadersByDomain,
             @Nullable Path dataRoot,
             EmulatedDelays delays,
             boolean writesTopology) {
         this.directory = directory;
         this.federation = federation;
         this.membersByDomain = membersByDomain;
+        this.leadersByDomain = leadersByDomain;
         this.dataRoot = dataRoot;
         this.delays = delays;
         this.writesTopology = writesTopology;
@@ -163,6 +168,10 @@ public final class ClusterInitializer {
         }
         DomainConfig.Builder config =
                 DomainConfig.newBuilder().setTerms(domain.terms()).setDirectory(publicDirectory);
+        String leaderId = leadersByDomain.get(domain.id());
+        if (leaderId != null) {
+            config.getPreferredLeadersBuilder().addNodes(leaderId);
+        }
         List<Federation.Site> sites = federation.getSites(domain.id());
         federation
                 .getOwnedLinks(domain.id())

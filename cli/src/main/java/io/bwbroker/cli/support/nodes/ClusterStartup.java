@@ -27,10 +27,14 @@ final class ClusterStartup {
     private static final long POLL_INTERVAL_MS = 200;
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(15);
 
+    /** An unhealthy node never gets the leadership, which must not fail the start. */
+    private static final Duration PREFERRED_LEADER_TIMEOUT = Duration.ofSeconds(20);
+
     private final LocalCluster cluster;
     private final List<Node> nodes;
     private final Map<String, StartedNode> startedNodes = new LinkedHashMap<>();
     private final Map<String, Boolean> servingByDomain = new HashMap<>();
+    private final Map<String, Long> leaderDeadlinesNanos = new ConcurrentHashMap<>();
     private final Set<String> printedMessages = ConcurrentHashMap.newKeySet();
 
     /** @param nodes the nodes that must run on this machine */
@@ -108,15 +112,31 @@ final class ClusterStartup {
             throws InterruptedException {
         Set<String> startedNodeIds = startedNodes.keySet();
         if (options.awaitsFederation()) {
-            return probe.findProblem(
+            Optional<String> problem = probe.findProblem(
                     startedNodeIds,
                     neighbourId -> expectsSession(probe.getDomain().id(), neighbourId));
+            return problem.isPresent() ? problem : findLeaderProblem(probe, options);
         }
         return probe.getDomain().nodes().stream()
                 .filter(node -> startedNodeIds.contains(node.id())
                         && probe.fetchStatus(node).isEmpty())
                 .findFirst()
                 .map(node -> "node " + node.id() + " does not answer");
+    }
+
+    /** A handover after this command would be an election that its caller has not provoked. */
+    private Optional<String> findLeaderProblem(DomainProbe probe, LocalCluster.StartOptions options) {
+        Optional<String> problem =
+                probe.findDueLeader().map(node -> "the preferred node " + node.id() + " does not lead");
+        long timeoutNanos =
+                Math.min(PREFERRED_LEADER_TIMEOUT.toNanos(), options.timeout().toNanos() / 4);
+        long deadlineNanos =
+                leaderDeadlinesNanos.computeIfAbsent(probe.getDomain().id(), _ -> System.nanoTime() + timeoutNanos);
+        if (problem.isPresent() && System.nanoTime() - deadlineNanos > 0) {
+            printOnce("warning: " + problem.get());
+            return Optional.empty();
+        }
+        return problem;
     }
 
     /** A neighbour that does not know the link opens no session, however long this command waits. */

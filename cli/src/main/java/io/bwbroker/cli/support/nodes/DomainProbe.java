@@ -106,6 +106,24 @@ final class DomainProbe implements AutoCloseable {
         }
     }
 
+    /** Returns the first preferred leader, if that node runs and does not lead. */
+    Optional<Node> findDueLeader() {
+        try {
+            String nodeId = client.call("GET", "/v1/domain/preferred-leaders", null)
+                    .path("nodes")
+                    .path(0)
+                    .asText();
+            return domain.nodes().stream()
+                    .filter(node -> node.id().equals(nodeId))
+                    .filter(node -> fetchStatus(node)
+                            .filter(status -> !status.role().equals("leader"))
+                            .isPresent())
+                    .findFirst();
+        } catch (BrokerException failure) {
+            return Optional.empty();
+        }
+    }
+
     /** Returns true if the domain answers, and its directory has no link between it and {@code neighbourId}. */
     boolean lacksNeighbour(String neighbourId) {
         try {

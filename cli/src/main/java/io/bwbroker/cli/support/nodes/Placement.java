@@ -23,7 +23,8 @@ public record Placement(
         List<String> hosts,
         Map<String, List<String>> hostsByDomain,
         @Nullable Path dataRoot,
-        EmulatedDelays delays) {
+        EmulatedDelays delays,
+        LeaderPlacement leaders) {
     public static final int DEFAULT_BASE_PORT = 10_000;
     public static final int PORTS_PER_NODE = 2;
 
@@ -33,7 +34,7 @@ public record Placement(
 
     public Placement(
             int basePort, List<String> hosts, Map<String, List<String>> hostsByDomain, @Nullable Path dataRoot) {
-        this(basePort, hosts, hostsByDomain, dataRoot, EmulatedDelays.NONE);
+        this(basePort, hosts, hostsByDomain, dataRoot, EmulatedDelays.NONE, LeaderPlacement.DEFAULT);
     }
 
     public static Placement createLocal(int basePort) {
@@ -41,7 +42,18 @@ public record Placement(
     }
 
     public Placement withDelays(EmulatedDelays newDelays) {
-        return new Placement(basePort, hosts, hostsByDomain, dataRoot, newDelays);
+        return new Placement(basePort, hosts, hostsByDomain, dataRoot, newDelays, leaders);
+    }
+
+    public Placement withLeaders(LeaderPlacement newLeaders) {
+        return new Placement(basePort, hosts, hostsByDomain, dataRoot, delays, newLeaders);
+    }
+
+    /** Returns the ID of each domain's preferred leader. On one machine there is none, unless {@code leaders} asks for it. */
+    public Map<String, String> assignLeaders(Federation federation) {
+        return isLocal() && leaders.equals(LeaderPlacement.DEFAULT)
+                ? Map.of()
+                : leaders.selectLeaders(assignAddresses(federation));
     }
 
     boolean isLocal() {
