@@ -20,8 +20,10 @@ run_on_node_cpus() {
   if [[ -n ${NODE_CPUS:-} ]]; then taskset -c "$NODE_CPUS" "$@"; else "$@"; fi
 }
 
+# Arguments: further options of `cluster up`.
+# shellcheck disable=SC2120
 start_federation() {
-  run_on_node_cpus "$launcher" cluster up --dir federation --topology topology.json --base-port "${BASE_PORT:-10000}" >/dev/null
+  run_on_node_cpus "$launcher" cluster up --dir federation --topology topology.json --base-port "${BASE_PORT:-10000}" "$@" >/dev/null
 }
 
 # Arguments: a domain, and a jq filter of its entry in the manifest.
@@ -58,6 +60,7 @@ run_bench() {
 audit_federation() { "$generator" audit --dir federation | grep -Ev '^  (ok|skipped) '; }
 
 # Arguments: a label, and a file with a report. Prints its first burst, and fails on a refusal, an election or a call without an answer.
+# With the third argument `allow-elections` it accepts elections.
 check_burst() {
   jq -r --arg name "$1" '.bursts[0] | . as $burst | .load
     | "\($name) rate=\($burst.rate_per_s | round) goodput=\(.goodput_per_s | round) refusals=\(.refusals)"
@@ -66,5 +69,6 @@ check_burst() {
       + " http_503=\(.retries.unavailable) cores=\($burst.resources.node_cores * 10 | round / 10)",
       (.kinds | to_entries[] | "  \(.key | ascii_downcase) count=\(.value.call_count) refused=\(.value.refused_count)"
         + (.value.latency | " p50_ms=\(.p50_ms | round) p99_ms=\(.p99_ms | round) max_ms=\(.max_ms | round)"))' "$2"
-  jq -e '.bursts[0] | .election_count == 0 and .load.errors == {} and all(.load.kinds[]; .refused_count == 0)' "$2" >/dev/null
+  jq -e --arg option "${3:-}" '.bursts[0] | (.election_count == 0 or $option == "allow-elections")
+    and .load.errors == {} and all(.load.kinds[]; .refused_count == 0)' "$2" >/dev/null
 }
