@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.openqa.selenium.Alert;
 import org.openqa.selenium.By;
@@ -17,6 +19,8 @@ import org.openqa.selenium.InvalidElementStateException;
 import org.openqa.selenium.NoAlertPresentException;
 import org.openqa.selenium.NoSuchElementException;
 import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.UnexpectedAlertBehaviour;
+import org.openqa.selenium.UnhandledAlertException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -47,6 +51,7 @@ final class Browser implements AutoCloseable {
                         "--disable-dev-shm-usage",
                         "--disable-background-networking",
                         "--disable-component-update");
+        options.setUnhandledPromptBehaviour(UnexpectedAlertBehaviour.IGNORE);
         if (System.getProperty("user.name").equals("root")) {
             options.addArguments("--no-sandbox");
         }
@@ -59,7 +64,7 @@ final class Browser implements AutoCloseable {
     }
 
     void click(String selector) throws InterruptedException {
-        retryUntilSuccess(() -> findEnabledElement(selector).click());
+        deliverClick(() -> findEnabledElement(selector), WebElement::click);
     }
 
     /** Sends the event directly, since the centre of a curve's bounding box is not on the curve. */
@@ -105,12 +110,14 @@ final class Browser implements AutoCloseable {
 
     /** Clicks twice at one position, slowly enough for the first click to get its answer. */
     void doubleClick(String selector) throws InterruptedException {
-        retryUntilSuccess(() -> new Actions(driver)
-                .moveToElement(findEnabledElement(selector))
-                .click()
-                .pause(Duration.ofMillis(400))
-                .click()
-                .perform());
+        deliverClick(
+                () -> findEnabledElement(selector),
+                element -> new Actions(driver)
+                        .moveToElement(element)
+                        .click()
+                        .pause(Duration.ofMillis(400))
+                        .click()
+                        .perform());
     }
 
     /** Presses the mouse button on {@code selector}, and releases it after a poll has changed {@code updatedSelector}. */
@@ -158,9 +165,9 @@ final class Browser implements AutoCloseable {
     }
 
     void clickButton(String containerSelector, String label) throws InterruptedException {
-        retryUntilSuccess(() -> findElement(containerSelector)
-                .findElement(By.xpath(".//button[.='" + label + "']"))
-                .click());
+        deliverClick(
+                () -> findElement(containerSelector).findElement(By.xpath(".//button[.='" + label + "']")),
+                WebElement::click);
     }
 
     String getText(String selector) {
@@ -272,6 +279,28 @@ final class Browser implements AutoCloseable {
     @Override
     public void close() {
         driver.quit();
+    }
+
+    /**
+     * Repeats {@code click} until the element has received it, and so has it act once. A poll can disable or move the
+     * element after the driver has located it, and the driver reports no error then.
+     */
+    private void deliverClick(Supplier<WebElement> findTarget, Consumer<WebElement> click) throws InterruptedException {
+        retryUntilSuccess(() -> {
+            WebElement element = findTarget.get();
+            driver.executeScript("""
+                    window.isClickPending = true;
+                    arguments[0].addEventListener('click', () => { isClickPending = false; }, {capture: true, once: true});
+                    """, element);
+            click.accept(element);
+            try {
+                assertThat(driver.executeScript("return window.isClickPending"))
+                        .as("the click is pending")
+                        .isNotEqualTo(true);
+            } catch (UnhandledAlertException _) {
+                // The click has opened a dialog.
+            }
+        });
     }
 
     private WebElement findElement(String selector) {
