@@ -122,6 +122,7 @@
 - [The `jelvane` preset](decisions/topology-preset.md)
 - [Checking replacements, groups and leader faults from outside](decisions/checking-changes.md)
 - [Finding overbooking after a domain has lost data](decisions/audit-of-lost-data.md)
+- [The audit joins its listings on disk](decisions/streaming-audit.md)
 - [The seeded lying neighbour](decisions/lying-neighbour.md)
 - [T21: the promise check of CI](decisions/promise-check.md)
 - [Testing the data of an earlier release](decisions/release-data.md)

@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
 import io.bwbroker.client.Transport.HttpCall;
-import java.io.BufferedReader;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
@@ -138,9 +138,11 @@ public final class OperatorClient implements AutoCloseable {
         if (!(response.body() instanceof InputStream body)) {
             throw transport.createRejection(response);
         }
-        try (BufferedReader reader = new BufferedReader(new InputStreamReader(addReadTimeout(body), UTF_8))) {
-            for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-                consumer.accept(Json.MAPPER.readValue(line, lineType));
+        try (InputStream input = addReadTimeout(body);
+                JsonParser parser = Json.MAPPER.createParser(input)) {
+            ObjectReader reader = Json.MAPPER.readerFor(lineType);
+            while (parser.nextToken() != null) {
+                consumer.accept(reader.readValue(parser));
             }
         } catch (IOException failure) {
             throw new BrokerException(

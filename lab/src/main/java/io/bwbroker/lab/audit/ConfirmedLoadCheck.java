@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -37,15 +38,18 @@ final class ConfirmedLoadCheck {
         links.forEach(capacity -> capacities.put(capacity.link().id(), capacity));
     }
 
-    /** Adds an origin's confirmation without a known release to the sums only. See {@link #listSuspectLinks}. */
-    void sumConfirmation(String reservationId, Outcome outcome) {
-        Load load = createLoad(reservationId, outcome);
-        outcome.route()
-                .streamLinks()
-                .distinct()
-                .forEach(linkId -> originSweepsByLink
+    /** Adds the origins' confirmations without a known release to the sums only. See {@link #listSuspectLinks}. */
+    void sumConfirmations(Map<String, OriginRecord> recordsById) {
+        ListMultimap<String, Load> loadsByLink = ArrayListMultimap.create();
+        recordsById.forEach((id, record) -> {
+            Load load = createLoad(id, record.outcome());
+            record.outcome().route().streamLinks().forEach(linkId -> loadsByLink.put(linkId, load));
+        });
+        loadsByLink
+                .asMap()
+                .forEach((linkId, loads) -> originSweepsByLink
                         .computeIfAbsent(linkId, _ -> new LoadSweep())
-                        .addLoad(load));
+                        .addLoads(loads));
     }
 
     /**
@@ -55,15 +59,24 @@ final class ConfirmedLoadCheck {
     synchronized Set<String> listSuspectLinks() {
         Set<Set<String>> groups = new HashSet<>(loadsByLinkGroup.keySet());
         originSweepsByLink.keySet().forEach(linkId -> groups.add(Set.of(linkId)));
-        Set<String> linkIds = new HashSet<>();
-        for (Set<String> group : groups) {
-            LoadSweep sweep = LoadSweep.sumLoads(collectLoads(group).values());
-            group.stream().map(originSweepsByLink::get).filter(Objects::nonNull).forEach(sweep::addSweep);
-            if (findExcess(group, sweep).isPresent()) {
-                linkIds.addAll(group);
-            }
+        return groups.parallelStream()
+                .filter(group -> findExcess(group, sumAllLoads(group)).isPresent())
+                .flatMap(Set::stream)
+                .collect(Collectors.toSet());
+    }
+
+    private LoadSweep sumAllLoads(Set<String> group) {
+        List<LoadSweep> sweeps = group.stream()
+                .map(originSweepsByLink::get)
+                .filter(Objects::nonNull)
+                .toList();
+        Collection<Load> loads = collectLoads(group).values();
+        if (loads.isEmpty() && sweeps.size() == 1) {
+            return sweeps.getFirst();
         }
-        return linkIds;
+        LoadSweep sum = LoadSweep.sumLoads(loads);
+        sweeps.forEach(sum::addSweep);
+        return sum;
     }
 
     /** Adds {@code outcome}, a confirmation without a known release, on those of its links that {@code linkFilter} accepts. */

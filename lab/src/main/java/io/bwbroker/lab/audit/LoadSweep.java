@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
-import org.agrona.collections.Long2LongCounterMap;
+import org.agrona.collections.Int2IntCounterMap;
 
 /**
  * Compares load with capacity from now on, with exact sums and with no code of the broker. Its memory grows with the
@@ -17,16 +17,23 @@ import org.agrona.collections.Long2LongCounterMap;
 final class LoadSweep {
     record Load(String reservationId, long mbps, Instant start, Instant end) {}
 
-    /** Changes at the same instant are summed, so intervals are half-open and equal bookings each count. */
-    private final Long2LongCounterMap changesMbpsByTimeS = new Long2LongCounterMap(0);
+    /** 2050, so that an offset of 32 bits reaches from 1982 to 2118. */
+    private static final long BASE_TIME_S = 2_524_608_000L;
 
-    /** The changes that would have overflowed a sum in {@link #changesMbpsByTimeS}. */
+    /** By the offset from {@link #BASE_TIME_S}. Changes at one instant are summed, so intervals are half-open and equal bookings each count. */
+    private final Int2IntCounterMap changesMbpsByOffsetS = new Int2IntCounterMap(0);
+
+    /** The changes whose time or sum does not fit {@link #changesMbpsByOffsetS}. */
     private final Map<Long, BigInteger> overflowsMbpsByTimeS = new HashMap<>();
 
     static LoadSweep sumLoads(Collection<Load> loads) {
         LoadSweep sweep = new LoadSweep();
-        loads.forEach(sweep::addLoad);
+        sweep.addLoads(loads);
         return sweep;
+    }
+
+    synchronized void addLoads(Collection<Load> loads) {
+        loads.forEach(this::addLoad);
     }
 
     synchronized void addLoad(Load load) {
@@ -38,7 +45,7 @@ final class LoadSweep {
 
     /** No other thread may change {@code other} meanwhile. */
     synchronized void addSweep(LoadSweep other) {
-        other.changesMbpsByTimeS.forEach(this::addChange);
+        other.changesMbpsByOffsetS.forEach((offsetS, mbps) -> addChange(BASE_TIME_S + offsetS, mbps));
         other.overflowsMbpsByTimeS.forEach((timeS, mbps) -> overflowsMbpsByTimeS.merge(timeS, mbps, BigInteger::add));
     }
 
@@ -49,12 +56,14 @@ final class LoadSweep {
         LongStream.Builder timesS = LongStream.builder().add(nowS);
         links.forEach(link ->
                 link.windows().forEach(window -> timesS.add(window.start().getEpochSecond())));
-        changesMbpsByTimeS.forEach((timeS, _) -> timesS.add(timeS));
+        changesMbpsByOffsetS.forEach((offsetS, _) -> timesS.add(BASE_TIME_S + offsetS));
         overflowsMbpsByTimeS.keySet().forEach(timesS::add);
         BigInteger loadMbps = BigInteger.ZERO;
         for (long timeS : timesS.build().sorted().distinct().toArray()) {
             Instant time = Instant.ofEpochSecond(timeS);
-            loadMbps = loadMbps.add(BigInteger.valueOf(changesMbpsByTimeS.get(timeS)))
+            long offsetS = timeS - BASE_TIME_S;
+            loadMbps = loadMbps.add(
+                            BigInteger.valueOf(offsetS == (int) offsetS ? changesMbpsByOffsetS.get((int) offsetS) : 0))
                     .add(overflowsMbpsByTimeS.getOrDefault(timeS, BigInteger.ZERO));
             BigInteger capacityMbps = links.stream()
                     .map(link -> BigInteger.valueOf(link.findCapacityMbps(time)))
@@ -68,12 +77,13 @@ final class LoadSweep {
 
     private void addChange(long timeS, long changeMbps) {
         try {
-            long sumMbps = Math.addExact(changesMbpsByTimeS.get(timeS), changeMbps);
+            int offsetS = Math.toIntExact(timeS - BASE_TIME_S);
+            int sumMbps = Math.addExact(changesMbpsByOffsetS.get(offsetS), Math.toIntExact(changeMbps));
             // The map cannot store its default value.
             if (sumMbps == 0) {
-                changesMbpsByTimeS.remove(timeS);
+                changesMbpsByOffsetS.remove(offsetS);
             } else {
-                changesMbpsByTimeS.put(timeS, sumMbps);
+                changesMbpsByOffsetS.put(offsetS, sumMbps);
             }
         } catch (ArithmeticException _) {
             overflowsMbpsByTimeS.merge(timeS, BigInteger.valueOf(changeMbps), BigInteger::add);

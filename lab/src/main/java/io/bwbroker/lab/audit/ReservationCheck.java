@@ -2,6 +2,7 @@ package io.bwbroker.lab.audit;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import io.bwbroker.client.Refusal;
 import io.bwbroker.lab.audit.Row.DomainRow;
 import io.bwbroker.lab.audit.Row.HistoryRow;
@@ -67,6 +68,7 @@ final class ReservationCheck {
                 }
             }
         });
+        confirmedLoad.sumConfirmations(Maps.filterValues(firstRead, OriginRecord::isBooked));
         for (int index : historyRowsByFile.keySet()) {
             new HistoryCheck(id -> findRecord(firstRead, id), violations, confirmedLoad)
                     .checkRows(historyFiles.get(index), historyRowsByFile.get(index));
@@ -128,9 +130,7 @@ final class ReservationCheck {
                         reservationId,
                         "total_micros=" + outcome.totalMicros() + " is not the sum of " + outcome.chargesMicros());
             }
-            if (record.isBooked()) {
-                confirmedLoad.sumConfirmation(reservationId, outcome);
-            }
+
             return outcome.route().domains();
         }
         return refusal != null && refusal.domain() != null ? List.of(refusal.domain()) : List.of();
