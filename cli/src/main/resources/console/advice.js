@@ -33,6 +33,26 @@ function describeRemedy({ reservation, accessOutage }, offer, currency) {
 }
 
 /**
+ * Names the risk groups that a backup of `feed` shares with its primary of the same time, if there are any.
+ * @param {Feed | undefined} feed
+ * @param {Directory} directory
+ */
+export function describeSharedRisk(feed, { links }) {
+  /** @type {(part: Reservation) => string[]} */
+  const listGroups = ({ path }) => links.filter(({ id }) => path.includes(id)).flatMap((link) => link.risk_groups);
+  const parts = feed?.reservations ?? [];
+  const shared = parts
+    .filter(({ role }) => role === "backup")
+    .flatMap((backup) =>
+      parts
+        .filter(({ role, start, end }) => role === "primary" && start < backup.end && backup.start < end)
+        .flatMap(listGroups)
+        .filter((group) => listGroups(backup).includes(group)),
+    );
+  return shared.length > 0 ? `The primary and the backup share ${[...new Set(shared)].join(", ")}.` : undefined;
+}
+
+/**
  * Returns what is wrong with an impaired or unprotected feed, and what helps.
  * @param {FeedDetails} details
  * @param {RerouteOffer | undefined} offer

@@ -10,6 +10,7 @@ import {
   readLocalTime,
 } from "./inputs.js";
 import { createRevisionOrder } from "./quotes.js";
+import { RouteFields } from "./route-fields.js";
 
 /** @param {HTMLInputElement} input */
 function isEdited(input) {
@@ -75,6 +76,7 @@ export class FeedFields {
   #sharedLabels;
   #editListener;
   #missingWarning;
+  #routeFields;
 
   /**
    * @param {Feed[]} feeds the booked feeds to change, earliest first; empty for a new booking
@@ -85,6 +87,7 @@ export class FeedFields {
     this.#missingWarning = missingWarning;
     this.#bookedFeeds = feeds;
     this.#editListener = editListener;
+    this.#routeFields = new RouteFields(feeds);
     this.#rows = feeds.map((feed) => createFeedRow(feed, feed));
     const labelLists = feeds.map((feed) => listUserLabels(feed.labels));
     this.#sharedLabels = (labelLists[0] ?? []).filter((label) => labelLists.every((labels) => labels.includes(label)));
@@ -262,6 +265,7 @@ export class FeedFields {
       labels: { ...this.#readLabels(), ...(matchName && { match: matchName }) },
       max_price_micros: parseMicros(getInput("max-price").value),
       reroute_percent: parsePercent(getInput("reroute-percent").value),
+      route_options: this.#routeFields.readOptions(),
     };
   }
 
@@ -298,6 +302,7 @@ export class FeedFields {
       ...(isEdited(labels) && { labels: { ...Object.fromEntries(ownLabels), ...this.#readLabels() } }),
       ...(isEdited(maxPrice) && { max_price_micros: parseMicros(maxPrice.value) }),
       ...(isEdited(percent) && { reroute_percent: parsePercent(percent.value) }),
+      ...this.#routeFields.readEditedOptions(),
     };
   }
 }

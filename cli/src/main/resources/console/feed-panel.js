@@ -1,4 +1,4 @@
-import { describeHealth, findImpairment } from "./advice.js";
+import { describeHealth, describeSharedRisk, findImpairment } from "./advice.js";
 import { callApi } from "./api.js";
 import {
   createBadge,
@@ -12,7 +12,15 @@ import {
   updateChildren,
 } from "./dom.js";
 import { createActions } from "./feed-actions.js";
-import { formatDisruption, formatGbps, formatInterval, formatMoney, formatRefusal, listUserLabels } from "./format.js";
+import {
+  formatDelay,
+  formatDisruption,
+  formatGbps,
+  formatInterval,
+  formatMoney,
+  formatRefusal,
+  listUserLabels,
+} from "./format.js";
 
 /** The history and the price of a reroute take several calls each, so they are read less often than the feed. */
 const SLOW_POLL_INTERVAL_MS = 5000;
@@ -63,6 +71,7 @@ function renderReservation(app, reservation) {
     createRow(createHtml("h3", {}, role), createBadge(reservation.state ?? reservation.outcome)),
     createHtml("small", { class: "muted" }, `${request_id}: ${source} → ${destination}, ${formatGbps(mbps)}`),
     createHtml("small", { class: "muted" }, formatInterval(reservation)),
+    reservation.delay_us ? createHtml("small", { class: "muted" }, `Delay: ${formatDelay(reservation.delay_us)}`) : "",
     ...reservation.disruptions.map((disruption) => createError(formatDisruption(disruption))),
     refusal && !hops.some((hop) => hop.decision === "refuse") ? createError(formatRefusal(refusal)) : "",
     createHopList(app, reservation),
@@ -82,6 +91,7 @@ function renderFeed(app, { summary, feed }, offer) {
   const labelButtons = listUserLabels(summary.labels).map((label) => createButton(label, () => app.showLabel(label)));
   const warnings = [
     describeHealth({ summary, feed }, offer, currency),
+    summary.status === "unprotected" && describeSharedRisk(feed, app.context.directory),
     feed?.left_behind.length &&
       `Booked and charged, but not matching this feed: ${feed.left_behind.join(", ")}. Change replaces them.`,
   ];
@@ -96,6 +106,10 @@ function renderFeed(app, { summary, feed }, offer) {
       Schedule: summary.labels["book.schedule"],
       "Price limit": formatMoney(feed?.max_price_micros, currency),
       "Reroute allowance": feed?.reroute_percent === undefined ? "" : `${feed.reroute_percent}%`,
+      Route: { hops: "", price: "cheapest", delay: "fastest" }[feed?.optimize ?? "hops"],
+      "Delay limit": formatDelay(feed?.max_delay_us),
+      "Delay difference limit": formatDelay(feed?.max_delay_difference_us),
+      "Avoided carriers": feed?.exclude_domains?.join(", "),
       "Cost after credits": formatMoney(summary.net_micros, currency),
     }),
   ];

@@ -143,6 +143,10 @@ export function convertUnits(text) {
       /the rule max_request_mbps does not admit mbps=(\d+) above (\d+)/,
       "this carrier admits at most $2 Mbps for one feed, not $1 Mbps. Lower the Gbps, or book several feeds",
     )
+    .replace(
+      /([a-z_]+)_us=(\d+)/g,
+      (_, name, delayUs) => `${name.replaceAll("_", " ")} ${formatDelay(Number(delayUs))}`,
+    )
     .replace(/\bmbps=(\d+)/g, "$1 Mbps")
     .replace(
       /\bduration_s=(\d+) above (\d+)/,
@@ -160,6 +164,20 @@ export function formatRefusal({ reason, domain, link, rule, detail }) {
     rule && ` by rule ${rule}`,
     detail && `: ${convertUnits(detail)}`,
   ].join("");
+}
+
+/** @param {number | undefined} delayUs */
+export function formatDelay(delayUs) {
+  return delayUs === undefined ? "" : `${delayUs / 1000} ms`;
+}
+
+/**
+ * Returns the carriers of `route`, and its delay if that is known.
+ * @param {Route} route
+ */
+export function formatRoute({ hops, path, delay_us }) {
+  const carriers = hops.map((hop) => hop.domain).join(" → ");
+  return delay_us === undefined || path.length === 0 ? carriers : `${carriers} (${formatDelay(delay_us)})`;
 }
 
 /** @param {Link} link */

@@ -43,6 +43,17 @@ export function parsePercent(text) {
 }
 
 /**
+ * @param {string} text in milliseconds; gives null if it is empty
+ * @param {string} fieldName
+ */
+export function parseDelayUs(text, fieldName) {
+  if (!/^(\d{1,9}(\.\d{1,3})? ?(ms)?)?$/.test(text.trim())) {
+    throw new Error(`The ${fieldName} must be milliseconds such as 40 or 12.5, but is "${text}".`);
+  }
+  return text.trim() === "" ? null : Math.round(1000 * Number.parseFloat(text));
+}
+
+/**
  * @param {HTMLInputElement} input a date or datetime-local field, whose value is also empty while it is incomplete
  * @param {string} fieldName
  */

@@ -12,6 +12,7 @@ import {
 import {
   computeCapacityMbps,
   describeTokenRejection,
+  formatDelay,
   formatDomains,
   formatEndpoints,
   formatGbps,
@@ -196,6 +197,8 @@ export function createLinkPanel(app, linkId) {
         createFields({
           Between: link && formatEndpoints(link),
           Owner: owner && createButton(owner, () => app.showDomain(owner)),
+          Delay: formatDelay(link?.delay_us),
+          "Risk groups": link?.risk_groups.join(", "),
           ...(load ? createLoadFields(load) : { Load: calendar && `unknown: ${cause}` }),
         }),
       ]);

@@ -1,6 +1,14 @@
 import { callApi } from "./api.js";
 import { createBadge, createHtml, createRow } from "./dom.js";
-import { convertUnits, formatAlternatives, formatInterval, formatMoney, formatRefusal, sumMicros } from "./format.js";
+import {
+  convertUnits,
+  formatAlternatives,
+  formatInterval,
+  formatMoney,
+  formatRefusal,
+  formatRoute,
+  sumMicros,
+} from "./format.js";
 
 /** For this long, "now" means the start that was quoted. With hourly rates, each second has another price. */
 const QUOTED_START_VALIDITY_MS = 30_000;
@@ -47,7 +55,7 @@ function describeTimes({ request, quote }, currency) {
   }
   const parts = quote.reservations.map(
     (part) =>
-      `Buys the ${part.role} over ${part.hops.map((hop) => hop.domain).join(" → ")}, ${formatInterval(part)}, for ${formatMoney(part.total_micros, currency)}`,
+      `Buys the ${part.role} over ${formatRoute(part)}, ${formatInterval(part)}, for ${formatMoney(part.total_micros, currency)}`,
   );
   const creditMicros = quote.replaced_credit_micros ?? "0";
   const credit = `Credits ${formatMoney(creditMicros, currency)} for what it replaces or releases`;
@@ -62,7 +70,7 @@ function describeTimes({ request, quote }, currency) {
 export function renderMembers(members, currency) {
   return members.flatMap((member) => {
     const { refusal, alternatives } = member.quote;
-    const route = member.request ? member.quote.hops.map((hop) => hop.domain).join(" → ") : "";
+    const route = member.request ? formatRoute(member.quote) : "";
     return [
       createRow(
         createHtml(

@@ -9,6 +9,8 @@ interface Link {
   b: string;
   owner: string;
   one_way: boolean;
+  delay_us?: number;
+  risk_groups: string[];
 }
 interface Directory {
   currency: string;
@@ -97,6 +99,7 @@ interface Disruption {
 }
 interface Route {
   path: string[];
+  delay_us?: number;
   hops: Hop[];
   total_micros?: Micros;
   credit_micros_by_domain?: Record<string, Micros>;
@@ -138,6 +141,10 @@ interface Feed extends FeedKey, Service {
   backup: boolean;
   max_price_micros?: Micros;
   reroute_percent?: number;
+  optimize?: "hops" | "price" | "delay";
+  max_delay_us?: number;
+  max_delay_difference_us?: number;
+  exclude_domains?: string[];
   labels: Record<string, string>;
   health: string;
   left_behind: string[];

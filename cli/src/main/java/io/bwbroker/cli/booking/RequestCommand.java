@@ -4,13 +4,16 @@ import static io.bwbroker.cli.support.text.ValueParser.parseOption;
 
 import io.bwbroker.cli.booking.ReferenceResolver.Reference;
 import io.bwbroker.cli.support.CommandException;
+import io.bwbroker.cli.support.text.Delays;
 import io.bwbroker.cli.support.text.Quantities;
 import io.bwbroker.cli.support.text.TimeOptions;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.ReservationRequest;
+import io.bwbroker.client.RouteOptions;
 import java.io.PrintWriter;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -52,13 +55,36 @@ abstract class RequestCommand extends CustomerCommand {
             description = "Let an automatic reroute cost N percent more than the booked price.")
     private @Nullable String reroutePercent;
 
+    @Option(
+            names = "--optimize",
+            paramLabel = "GOAL",
+            description =
+                    "hops (default): the cheapest route with the fewest carriers; price: the cheapest; delay: the fastest.")
+    private @Nullable String optimize;
+
+    @Option(names = "--max-delay", paramLabel = "DELAY", description = "Limit the delay of each path, such as 40ms.")
+    private @Nullable String maxDelay;
+
+    @Option(
+            names = "--max-delay-difference",
+            paramLabel = "DELAY",
+            description = "Limit the difference between the delays of the primary and a backup.")
+    private @Nullable String maxDelayDifference;
+
+    @Option(
+            names = {"--exclude-domains", "--exclude-domain"},
+            paramLabel = "ID",
+            split = ",",
+            description = "The carriers that every path must avoid.")
+    private List<String> excludedDomains = new ArrayList<>();
+
     @Option(names = "--protectable", description = "Route so that a diverse path remains for a backup.")
     private boolean protectable;
 
     @Option(
             names = "--diverse-from",
             paramLabel = "ID",
-            description = "Share no inter-domain link or transit carrier with this reservation.")
+            description = "Share no inter-domain link, risk group or transit carrier with this reservation.")
     private @Nullable String diverseFrom;
 
     @Option(
@@ -122,6 +148,11 @@ abstract class RequestCommand extends CustomerCommand {
                 .path(path)
                 .labels(labelOptions.parseLabels())
                 .protectable(protectable)
+                .routeOptions(new RouteOptions(
+                        parseOption("--optimize", optimize, RouteOption::parseObjective),
+                        parseOption("--max-delay", maxDelay, Delays::parseDelayUs),
+                        parseOption("--max-delay-difference", maxDelayDifference, Delays::parseDelayUs),
+                        excludedDomains))
                 .duration(parseOption("--duration", duration, Quantities::parseDuration))
                 .maxPriceMicros(parseOption("--max-price", maxPrice, Quantities::parseAmountAsMicros))
                 .reroutePercent(parseOption("--reroute-percent", reroutePercent, Quantities::parsePercent));

@@ -4,6 +4,7 @@ import static io.bwbroker.cli.support.text.Formats.escapeControlCharacters;
 import static io.bwbroker.cli.support.text.Formats.formatGbps;
 
 import com.google.common.base.Strings;
+import io.bwbroker.cli.support.text.Delays;
 import io.bwbroker.cli.support.text.Formats;
 import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.cli.support.text.TextTable;
@@ -37,6 +38,9 @@ public final class ReservationPrinter {
 
     private static final Pattern MBPS_VALUE = Pattern.compile("\\b(\\d{1,18}) Mbps");
 
+    /** Matches a delay in a broker's message, such as {@code max_delay_us=5000}. */
+    private static final Pattern DELAY_VALUE = Pattern.compile("([a-z_]+)_us=(\\d{1,18})\\b");
+
     private final PrintWriter output;
     private final String currency;
     private final ZoneId zone;
@@ -61,15 +65,17 @@ public final class ReservationPrinter {
                 + (refusal.detail() == null ? "" : ": " + convertUnits(refusal.detail()));
     }
 
-    /** Replaces the micros and Mbps in a broker's {@code text} with the units of the commands. */
+    /** Replaces the micros, microseconds and Mbps in a broker's {@code text} with the units of the commands. */
     private static String convertUnits(String text) {
         String withAmounts = MICROS_VALUE
                 .matcher(text)
                 .replaceAll(match ->
                         match.group(1).replace('_', ' ') + " " + Formats.formatAmount(new BigInteger(match.group(2))));
-        return MBPS_VALUE
+        String withDelays = DELAY_VALUE
                 .matcher(withAmounts)
-                .replaceAll(match -> formatGbps(Long.parseLong(match.group(1))) + " Gbps");
+                .replaceAll(match ->
+                        match.group(1).replace('_', ' ') + " " + Delays.formatDelay(Long.valueOf(match.group(2))));
+        return MBPS_VALUE.matcher(withDelays).replaceAll(match -> formatGbps(Long.parseLong(match.group(1))) + " Gbps");
     }
 
     public void print(Feed feed) {
@@ -84,6 +90,10 @@ public final class ReservationPrinter {
         printField("schedule", feed.mergeLabels().get(Labels.SCHEDULE));
         printField("max price", formatMoney(feed.maxPriceMicros()));
         printField("reroute", feed.reroutePercent() == null ? null : "at up to " + feed.reroutePercent() + "% more");
+        for (RouteOption option : RouteOption.values()) {
+            String value = option.formatValue(feed.getRouteOptions());
+            printField("routing", value == null ? null : option.getDisplayName() + " " + value);
+        }
         printField("net cost", formatMoney(feed.netMicros()));
         printList("not moved", feed.leftBehind());
     }
@@ -117,7 +127,7 @@ public final class ReservationPrinter {
         printField("released", formatTime(reservation.releasedAt()));
         reservation.disruptions().forEach(disruption -> printField(disruption.type(), describeDisruption(disruption)));
         reservation.earlierRefusals().forEach(refusal -> printField("rerouted", describeRefusal(refusal)));
-        printRoute(reservation.path(), reservation.refusal());
+        printRoute(reservation.path(), reservation.delayUs(), reservation.refusal());
         printHops(
                 reservation.hops(),
                 reservation.totalMicros(),
@@ -127,7 +137,7 @@ public final class ReservationPrinter {
 
     public void print(Quote quote) {
         output.println(quote.available() ? "available (nothing is held or charged)" : "not available");
-        printRoute(quote.path(), quote.refusal());
+        printRoute(quote.path(), quote.delayUs(), quote.refusal());
         printHops(quote.hops(), quote.totalMicros(), null, _ -> null);
         if (quote.available() && quote.replacedCreditMicros() != null) {
             printField("credit", formatMoney(quote.replacedCreditMicros()) + " for the replaced reservation");
@@ -243,8 +253,9 @@ public final class ReservationPrinter {
                                         + " of it is carried over from the replaced reservation, and is never refunded");
     }
 
-    private void printRoute(List<String> path, @Nullable Refusal refusal) {
+    private void printRoute(List<String> path, @Nullable Long delayUs, @Nullable Refusal refusal) {
         printList("path", path);
+        printField("delay", path.isEmpty() ? null : Delays.formatDelay(delayUs));
         printField("refusal", refusal == null ? null : describeRefusal(refusal));
     }
 

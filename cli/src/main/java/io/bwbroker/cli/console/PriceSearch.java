@@ -2,6 +2,7 @@ package io.bwbroker.cli.console;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bwbroker.client.BrokerClient;
+import io.bwbroker.client.Feed;
 import io.bwbroker.client.Json;
 import io.bwbroker.client.Quote;
 import io.bwbroker.client.Reservation;
@@ -55,7 +56,10 @@ final class PriceSearch {
         ReservationRequest.Builder unrelated = ReservationRequest.between(
                         impaired.source(), impaired.destination(), impaired.mbps())
                 .start(impaired.start().isAfter(Instant.now()) ? impaired.start() : null)
-                .end(impaired.end());
+                .end(impaired.end())
+                .routeOptions(client.getFeed(impaired.feedId())
+                        .map(Feed::getRouteOptions)
+                        .orElse(null));
         List<String> failedLinks = impaired.disruptions().stream()
                 .filter(outage -> outage.end() != null && outage.end().isAfter(Instant.now()))
                 .map(Reservation.Disruption::link)

@@ -12,6 +12,7 @@ import io.bwbroker.client.Json;
 import io.bwbroker.client.Quote;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationRequest;
+import io.bwbroker.client.RouteOptions;
 import io.bwbroker.client.WrittenOffException;
 import java.time.Duration;
 import java.time.Instant;
@@ -167,7 +168,12 @@ record Purchases(Viewer viewer, FeedIndex index) {
                         .destination(changes.destination())
                         .mbps(changes.mbps())
                         .start(changes.start())
-                        .end(changes.end()))
+                        .end(changes.end())
+                        .routeOptions(new RouteOptions(
+                                changes.optimize(),
+                                changes.maxDelayUs(),
+                                changes.maxDelayDifferenceUs(),
+                                Objects.requireNonNullElse(changes.excludeDomains(), List.of()))))
                 .map(request -> client.quote(request.build().withAlternatives()))
                 .filter(quote -> quote.alternatives() != null);
     }
@@ -182,7 +188,8 @@ record Purchases(Viewer viewer, FeedIndex index) {
                 .end(row.hasField("end") ? row.getTime("end") : null)
                 .labels(row.getTextsByName("labels"))
                 .maxPriceMicros(row.hasField("max_price_micros") ? row.getValue("max_price_micros", Long.class) : null)
-                .reroutePercent(row.hasField("reroute_percent") ? row.getCount("reroute_percent") : null);
+                .reroutePercent(row.hasField("reroute_percent") ? row.getCount("reroute_percent") : null)
+                .routeOptions(row.hasField("route_options") ? row.getValue("route_options", RouteOptions.class) : null);
         Member primary = quoteRequest(
                 origin,
                 findUnusedId(origin, row.getText("feed_id"), row),

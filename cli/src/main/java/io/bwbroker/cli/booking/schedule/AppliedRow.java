@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.bwbroker.cli.booking.Lookups;
 import io.bwbroker.cli.booking.ReleaseHistory;
+import io.bwbroker.cli.booking.RouteOption;
 import io.bwbroker.cli.booking.RowFeeds;
 import io.bwbroker.cli.booking.RowLabel;
 import io.bwbroker.cli.booking.RowLabel.Lineage;
@@ -13,6 +14,7 @@ import io.bwbroker.cli.booking.Shift;
 import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.client.Feed;
 import io.bwbroker.client.Reservation;
+import io.bwbroker.client.RouteOptions;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -20,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,10 @@ record AppliedRow(RowLabel label) {
         Set<String> hashes = new HashSet<>(Set.of(RowLabel.hashValue(RowLabel.ID_COLUMN, row.requestId())));
         Streams.zip(VALUE_COLUMNS.stream(), row.formatValues(ZoneOffset.UTC).stream(), RowLabel::hashValue)
                 .forEach(hashes::add);
+        for (RouteOption option : RouteOption.values()) {
+            Optional.ofNullable(option.formatValue(row.routeOptions()))
+                    .ifPresent(value -> hashes.add(RowLabel.hashValue(option.getDisplayName(), value)));
+        }
         Labels.removeReserved(row.labels())
                 .forEach((name, value) -> hashes.add(RowLabel.hashValue(LABEL_PREFIX + name, value)));
         return new AppliedRow(new RowLabel(lineage, backupSettled, row.start(), row.end(), hashes, null, ""));
@@ -110,7 +117,21 @@ record AppliedRow(RowLabel label) {
                 (edited.contains("backup") ? row : current).backup(),
                 (limitStays ? current : row).maxPriceMicros(),
                 (edited.contains("reroute percent") ? row : current).reroutePercent(),
+                mergeRouteOptions(row, feed),
                 mergeLabels(row.labels(), feed.labels()));
+    }
+
+    /** As with labels, an empty cell removes only the value that the row has given. */
+    RouteOptions mergeRouteOptions(ScheduleRow row, Feed feed) {
+        RouteOptions merged = feed.getRouteOptions();
+        for (RouteOption option : RouteOption.values()) {
+            String value = option.formatValue(row.routeOptions());
+            boolean edited = value == null
+                    ? label.hasValue(option.getDisplayName(), Objects.toString(option.formatValue(merged), ""))
+                    : !label.hasValue(option.getDisplayName(), value);
+            merged = edited ? option.copyValue(row.routeOptions(), merged) : merged;
+        }
+        return merged;
     }
 
     private @Nullable ScheduleRow mergeInterval(ScheduleRow row, Feed feed, ReleaseHistory history) {

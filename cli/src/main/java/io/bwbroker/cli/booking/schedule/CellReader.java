@@ -1,10 +1,12 @@
 package io.bwbroker.cli.booking.schedule;
 
 import io.bwbroker.cli.support.text.InvalidValueException;
+import io.bwbroker.cli.support.text.Quantities;
 import io.bwbroker.cli.support.text.ValueParser;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,17 @@ final class CellReader {
     Stream<String> streamCells(Column column) {
         int index = table.header().getIndex(column);
         return table.rows().stream().map(row -> row.getCell(index)).filter(cell -> cell.length() <= MAX_CELL_LENGTH);
+    }
+
+    /** Returns {@code selected} unless that is null, and otherwise the only separator that the cells of {@code column} prove, or null. */
+    @Nullable
+    Character inferDecimalSeparator(Column column, @Nullable Character selected) {
+        Set<Character> separators = streamCells(column)
+                .flatMap(cell -> Quantities.findDecimalSeparator(cell.replaceAll("[^\\d.,]", "")).stream())
+                .collect(Collectors.toSet());
+        return selected == null && separators.size() == 1
+                ? separators.iterator().next()
+                : selected;
     }
 
     /** Returns null after an error. An empty cell is one. */

@@ -2,6 +2,7 @@ package io.bwbroker.cli.booking.schedule;
 
 import com.google.common.collect.ImmutableList;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** The columns of a schedule. */
 enum Column {
@@ -49,6 +50,21 @@ enum Column {
     BACKUP("backup", "backup y/n", "backup required", "backup needed", "needs backup", "with backup"),
     MAX_PRICE("max price", "maximum price", "price limit", "price cap", "max cost", "maximum cost", "cost limit"),
     REROUTE_PERCENT("reroute percent", "reroute %", "reroute"),
+    OPTIMIZE("optimize", "optimise", "optimize for", "optimise for"),
+    MAX_DELAY(addDelayUnits(
+            "max delay", "maximum delay", "delay limit", "max latency", "maximum latency", "latency limit")),
+    MAX_DELAY_DIFFERENCE(addDelayUnits(
+            "max delay difference",
+            "maximum delay difference",
+            "max latency difference",
+            "maximum latency difference")),
+    EXCLUDE_DOMAINS(
+            "exclude domains",
+            "excluded domains",
+            "avoid domains",
+            "exclude carriers",
+            "excluded carriers",
+            "avoid carriers"),
     /** Is only checked, and also becomes a label. */
     STATUS("status", "match status");
 
@@ -57,6 +73,13 @@ enum Column {
 
     Column(String... names) {
         this.names = ImmutableList.copyOf(names);
+    }
+
+    private static String[] addDelayUnits(String... baseNames) {
+        return Stream.of(baseNames)
+                .flatMap(name -> Stream.of("", " ms", " us", " \u00B5s", " \u03BCs", " milliseconds", " microseconds")
+                        .map(name::concat))
+                .toArray(String[]::new);
     }
 
     /** Returns the name by which {@code --column} selects this column. */

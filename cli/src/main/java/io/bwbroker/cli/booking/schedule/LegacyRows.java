@@ -10,6 +10,7 @@ import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.Feed;
 import io.bwbroker.client.Reservation;
+import io.bwbroker.client.RouteOptions;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
@@ -47,6 +48,7 @@ final class LegacyRows {
                         ? null
                         : new BigDecimal(fields[8]).movePointRight(6).longValue(),
                 fields[9].equals("none") ? null : Integer.valueOf(fields[9]),
+                RouteOptions.NONE,
                 appliedLabels);
         return Optional.of(AppliedRow.of(applied, Lineage.UNKNOWN, Boolean.parseBoolean(fields[1])));
     }
@@ -81,6 +83,7 @@ final class LegacyRows {
                         || (row.backup() && earlierResults.isConfirmed(row.requestId() + RowFeeds.BACKUP_SUFFIX)),
                 row.maxPriceMicros() == null ? null : feed.maxPriceMicros(),
                 row.reroutePercent() == null ? null : feed.reroutePercent(),
+                RouteOptions.NONE,
                 selectRowLabels(requested.labels(), row));
         return AppliedRow.of(applied, Lineage.UNKNOWN, false);
     }

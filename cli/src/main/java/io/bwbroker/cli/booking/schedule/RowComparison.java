@@ -207,8 +207,10 @@ final class RowComparison {
                 .withEndAndBackup(extended ? row.end() : feed.end(), row.backup())
                 .withLabels(row.labels());
         ScheduleRow expected = skipMissedTime(row, feed);
-        boolean differs =
-                !expected.hasSameService(current) || applied.isEdited(row, List.of("max price", "reroute percent"));
+        boolean differs = !expected.hasSameService(current)
+                || applied.isEdited(row, List.of("max price", "reroute percent"))
+                || !current.listChangedOptions(applied.mergeRouteOptions(row, feed))
+                        .isEmpty();
         String differences = differs ? expected.describeDifferences(current, "%s %s, not %s", options.zone()) : "";
         if (!differences.isEmpty()) {
             return rejectRow(row, Outcome.CHANGED, feed.feedId() + " is booked with " + differences + "; " + advice);

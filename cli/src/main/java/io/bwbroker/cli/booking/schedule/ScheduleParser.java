@@ -6,6 +6,7 @@ import io.bwbroker.cli.support.text.InvalidValueException;
 import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.cli.support.text.Quantities;
 import io.bwbroker.cli.support.text.TimeParser;
+import io.bwbroker.client.RouteOptions;
 import io.bwbroker.core.model.names.Identifiers;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,10 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +29,13 @@ final class ScheduleParser {
 
     /** Matches the label names that a reader would take for an instruction. As labels, they would have no effect. */
     private static final Pattern OPTION_NAME = Pattern.compile(
-            "(max(imum)?[._-]*(price|cost)|price[_-]?(limit|cap)|reroute).*|diverse_from|extends|replaces|protectable|protected|path");
+            "(max(imum)?[._-]*(price|cost)|price[_-]?(limit|cap)|reroute).*|diverse_from|extends|replaces|protectable|protected|path"
+                    + "|.*latency.*|max(imum)?[._-]*(delay|jitter|skew|hops).*|delay[._-]*(limit|budget|diff|skew|[mu]s$).*"
+                    + "|optimi[sz](e|ation)([._-].*)?|(excluded?|avoid)([._-].*)?");
+
+    /** As {@link #OPTION_NAME}, for which no column exists. */
+    private static final Pattern RECURRENCE_NAME =
+            Pattern.compile("(repeat(s|ed|ing)?|recur(s|ring|rence)?|rrule|until|every|daily|weekly)([._-].*)?");
 
     private final Table table;
     private final Supplier<String> currency;
@@ -38,6 +43,7 @@ final class ScheduleParser {
     private final CellReader cells;
     private final IntervalParser intervalParser;
     private final BandwidthParser bandwidthParser;
+    private final RouteOptionParser routeOptionParser;
     private final @Nullable Character priceSeparator;
     private final Map<String, Long> rowNumbersByRequestId = new HashMap<>();
     private final List<Row> noteRows = new ArrayList<>();
@@ -58,12 +64,8 @@ final class ScheduleParser {
                 decimalSeparator,
                 cells.streamCells(Column.BANDWIDTH),
                 table.delimiter());
-        Set<Character> priceSeparators = cells.streamCells(Column.MAX_PRICE)
-                .flatMap(cell -> Quantities.findDecimalSeparator(cell.replaceAll("[^\\d.,]", "")).stream())
-                .collect(Collectors.toSet());
-        this.priceSeparator = decimalSeparator == null && priceSeparators.size() == 1
-                ? priceSeparators.iterator().next()
-                : decimalSeparator;
+        this.priceSeparator = cells.inferDecimalSeparator(Column.MAX_PRICE, decimalSeparator);
+        this.routeOptionParser = new RouteOptionParser(table.header(), cells, decimalSeparator);
     }
 
     /** Returns the rows whose cells are all readable. */
@@ -91,14 +93,7 @@ final class ScheduleParser {
             }
         }
         hasReliableCells(table.header().getRow());
-        table.header().listOtherNames(List.of(Column.values())).stream()
-                .filter(heading ->
-                        OPTION_NAME.matcher(Labels.normalizeName(heading)).matches())
-                .forEach(heading -> errors.add(
-                        table.header().getRow().number(),
-                        heading,
-                        "the column '%s' would only become a label; select it with --column NAME=HEADING, or rename it"
-                                .formatted(heading)));
+        table.header().listOtherNames(List.of(Column.values())).forEach(this::checkLabelHeading);
         List<String> duplicates = new ArrayList<>(table.header().listDuplicateColumns());
         duplicates.removeIf(name -> Collections.frequency(listIgnoredColumns(), name) > 1);
         if (!duplicates.isEmpty()) {
@@ -108,6 +103,22 @@ final class ScheduleParser {
                     String.join(", ", duplicates));
         }
         return rows;
+    }
+
+    private void checkLabelHeading(String heading) {
+        String name = Labels.normalizeName(heading);
+        boolean repeatsRows = RECURRENCE_NAME.matcher(name).matches();
+        if (repeatsRows || OPTION_NAME.matcher(name).matches()) {
+            errors.add(
+                    table.header().getRow().number(),
+                    heading,
+                    "the column '%s' would only become a label; %s, or rename it"
+                            .formatted(
+                                    heading,
+                                    repeatsRows
+                                            ? "a row is booked once, so write one for each date and remove the column"
+                                            : "select it with --column NAME=HEADING"));
+        }
     }
 
     /** Returns the names of the columns that {@link #parseRows} did not read. */
@@ -223,6 +234,7 @@ final class ScheduleParser {
         boolean backup = Boolean.TRUE.equals(cells.parseOptionalCell(row, Column.BACKUP, ScheduleParser::parseFlag));
         Long maxPriceMicros = cells.parseOptionalCell(row, Column.MAX_PRICE, this::parsePrice);
         Integer reroutePercent = cells.parseOptionalCell(row, Column.REROUTE_PERCENT, Quantities::parsePercent);
+        RouteOptions routeOptions = routeOptionParser.parseOptions(row);
         if (requestId != null && registerRequestId(row, requestId) && backup) {
             registerRequestId(row, requestId + RowFeeds.BACKUP_SUFFIX);
         }
@@ -245,6 +257,7 @@ final class ScheduleParser {
                         backup,
                         maxPriceMicros,
                         reroutePercent,
+                        routeOptions,
                         Map.of());
     }
 

@@ -1,10 +1,12 @@
 package io.bwbroker.cli.booking.schedule;
 
+import io.bwbroker.cli.booking.RouteOption;
 import io.bwbroker.cli.support.text.Formats;
 import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.client.Feed;
 import io.bwbroker.client.FeedRevision;
 import io.bwbroker.client.ReservationRequest;
+import io.bwbroker.client.RouteOptions;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -30,6 +32,7 @@ record ScheduleRow(
         boolean backup,
         @Nullable Long maxPriceMicros,
         @Nullable Integer reroutePercent,
+        RouteOptions routeOptions,
         Map<String, String> labels) {
     /** What the carriers sell. */
     static final List<String> SERVICE_COLUMNS = List.of("source", "destination", "gbps", "start", "end");
@@ -54,6 +57,7 @@ record ScheduleRow(
                 feed.backup(),
                 feed.maxPriceMicros(),
                 feed.reroutePercent(),
+                feed.getRouteOptions(),
                 feed.labels());
     }
 
@@ -69,6 +73,7 @@ record ScheduleRow(
                 backup,
                 maxPriceMicros,
                 reroutePercent,
+                routeOptions,
                 newLabels);
     }
 
@@ -90,6 +95,7 @@ record ScheduleRow(
                 backup,
                 maxPriceMicros,
                 reroutePercent,
+                routeOptions,
                 labels);
     }
 
@@ -105,6 +111,7 @@ record ScheduleRow(
                 newBackup,
                 maxPriceMicros,
                 reroutePercent,
+                routeOptions,
                 labels);
     }
 
@@ -120,6 +127,7 @@ record ScheduleRow(
                 backup,
                 maxPriceMicros,
                 reroutePercent,
+                routeOptions,
                 labels);
     }
 
@@ -135,6 +143,7 @@ record ScheduleRow(
                 backup,
                 maxPriceMicros,
                 reroutePercent,
+                routeOptions,
                 labels);
     }
 
@@ -147,7 +156,15 @@ record ScheduleRow(
     }
 
     boolean hasSameValues(ScheduleRow other) {
-        return formatValues(ZoneOffset.UTC).equals(other.formatValues(ZoneOffset.UTC));
+        return formatValues(ZoneOffset.UTC).equals(other.formatValues(ZoneOffset.UTC))
+                && listChangedOptions(other.routeOptions).isEmpty();
+    }
+
+    /** Returns the route options in which this row differs from {@code other}. */
+    List<RouteOption> listChangedOptions(RouteOptions other) {
+        return Stream.of(RouteOption.values())
+                .filter(option -> !Objects.equals(option.formatValue(routeOptions), option.formatValue(other)))
+                .toList();
     }
 
     /** Omits the reserved labels. */
@@ -170,10 +187,15 @@ record ScheduleRow(
     String describeDifferences(ScheduleRow old, String format, ZoneId zone) {
         List<String> oldValues = old.formatValues(zone);
         List<String> values = formatValues(zone);
-        return IntStream.range(0, COLUMNS.size())
+        Stream<String> options = listChangedOptions(old.routeOptions).stream()
+                .map(option -> format.formatted(
+                        option.getDisplayName(),
+                        Objects.toString(option.formatValue(old.routeOptions), "none"),
+                        Objects.toString(option.formatValue(routeOptions), "none")));
+        Stream<String> columns = IntStream.range(0, COLUMNS.size())
                 .filter(index -> !oldValues.get(index).equals(values.get(index)))
-                .mapToObj(index -> format.formatted(COLUMNS.get(index), oldValues.get(index), values.get(index)))
-                .collect(Collectors.joining("; "));
+                .mapToObj(index -> format.formatted(COLUMNS.get(index), oldValues.get(index), values.get(index)));
+        return Stream.concat(columns, options).collect(Collectors.joining("; "));
     }
 
     String describeService(ZoneId zone) {
@@ -193,6 +215,7 @@ record ScheduleRow(
                 .end(end)
                 .maxPriceMicros(maxPriceMicros)
                 .reroutePercent(reroutePercent)
+                .routeOptions(routeOptions)
                 .labels(labels);
     }
 
@@ -206,6 +229,9 @@ record ScheduleRow(
                 ? revision
                 : revision.withStart(start).withEnd(end);
         revision = backup == feed.backup() ? revision : revision.withBackup(backup);
+        for (RouteOption option : listChangedOptions(feed.getRouteOptions())) {
+            revision = option.copyValue(routeOptions, revision);
+        }
         // Single reservations of the feed can have limits of their own, which a purchase must also replace.
         revision = hasSameService(of(feed)) && Objects.equals(maxPriceMicros, feed.maxPriceMicros())
                 ? revision

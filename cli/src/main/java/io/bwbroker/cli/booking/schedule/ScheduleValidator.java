@@ -3,6 +3,7 @@ package io.bwbroker.cli.booking.schedule;
 import io.bwbroker.cli.booking.Lookups;
 import io.bwbroker.client.Directory;
 import io.bwbroker.client.FederationClient;
+import io.bwbroker.client.RouteOptions;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -17,6 +18,9 @@ import java.util.stream.Collectors;
 final class ScheduleValidator {
     static final Duration MAX_START_AGE = Duration.ofMinutes(15);
     private static final int MAX_ADVANCE_YEARS = 2;
+
+    /** Each has a hash in the feed's {@code RowLabel}, which must fit in a label. */
+    private static final int MAX_LABEL_AND_OPTION_COUNT = LabelColumns.MAX_COUNT + 1;
 
     private ScheduleValidator() {}
 
@@ -45,7 +49,7 @@ final class ScheduleValidator {
                 .toList();
     }
 
-    /** Checks the sites, and that {@code start} is not too far ahead. */
+    /** Checks the sites, the route options, and that {@code start} is not too far ahead. */
     static void validate(List<ScheduleRow> rows, FederationClient federation, Instant now, RowErrors errors) {
         Map<String, String> originsBySite = federation.getDirectory().sites().stream()
                 .collect(Collectors.toMap(Directory.Site::id, Directory.Site::domain, (first, _) -> first));
@@ -65,10 +69,28 @@ final class ScheduleValidator {
             if (!originsBySite.containsKey(row.destination())) {
                 addUnknownSite(errors, row, "destination", row.destination());
             }
+            validateRouteOptions(row, federation.getDirectory(), errors);
             if (row.start().isAfter(latestStart)) {
                 errors.addFormatted(
                         row.number(), "start %s is more than %d years ahead", row.start(), MAX_ADVANCE_YEARS);
             }
+        }
+    }
+
+    private static void validateRouteOptions(ScheduleRow row, Directory directory, RowErrors errors) {
+        for (String domainId : row.routeOptions().excludeDomains()) {
+            if (directory.domains().stream().noneMatch(domain -> domain.id().equals(domainId))) {
+                errors.add(
+                        row.number(),
+                        "unknown domain " + domainId,
+                        "the excluded domain '" + domainId + "' is not a carrier; `bwbroker directory` lists them");
+            }
+        }
+        if (row.countLabels() + row.listChangedOptions(RouteOptions.NONE).size() > MAX_LABEL_AND_OPTION_COUNT) {
+            errors.addFormatted(
+                    row.number(),
+                    "it has more than %d labels and route options; remove a label's column",
+                    MAX_LABEL_AND_OPTION_COUNT);
         }
     }
 

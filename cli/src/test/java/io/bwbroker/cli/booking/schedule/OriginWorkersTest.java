@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.DomainEndpoint;
 import io.bwbroker.client.FederationClient;
+import io.bwbroker.client.RouteOptions;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -31,6 +32,7 @@ class OriginWorkersTest {
                         false,
                         null,
                         null,
+                        RouteOptions.NONE,
                         Map.of()))
                 .toList();
         Map<String, Integer> rowCountsBySource = new ConcurrentHashMap<>();

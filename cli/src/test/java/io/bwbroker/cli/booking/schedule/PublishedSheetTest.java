@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bwbroker.cli.support.text.TimeParser;
+import io.bwbroker.client.RouteOptions;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -370,6 +371,7 @@ class PublishedSheetTest {
                         true,
                         null,
                         null,
+                        RouteOptions.NONE,
                         Map.of()));
         assertThat(errors.listMessages()).isEmpty();
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bwbroker.cli.support.text.TimeParser;
+import io.bwbroker.client.RouteOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,8 +37,47 @@ class ScheduleParserTest {
                         + ";\"two\r\nlines; here\";2,5 Gbps;b;a\u00A0;m1;Yes;\r\n;;;\r\n";
 
         assertThat(parseRows(text.getBytes(UTF_8), null))
-                .containsExactly(new ScheduleRow(6, "m1", "a", "b", 2500, START, END, true, null, null, Map.of()));
+                .containsExactly(new ScheduleRow(
+                        6, "m1", "a", "b", 2500, START, END, true, null, null, RouteOptions.NONE, Map.of()));
         assertThat(errors.listMessages()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            optimize,max_delay_us,max_delay_difference_us,exclude_domains                 | delay,40000,2500,"d17, d03"
+            Optimise for,max latency ms,Max latency difference (ms),Avoid carriers        | Fastest,40,"2,5",d03;d17
+            Optimize,Max delay,Maximum delay difference [\u00B5s],Excluded carriers        | latency,0.04 s,2.5 ms,d03 d17 d03
+            """)
+    void readsRouteOptionsWithTheirUnits(String headings, String cells) throws IOException {
+        String text = HEADER.strip() + "," + headings + "\nm1,a,b,6," + TIMES + ",," + cells + "\nm2,a,b,6," + TIMES
+                + ",,,-,none,";
+
+        assertThat(parseRows(text.getBytes(UTF_8), null))
+                .extracting(ScheduleRow::routeOptions)
+                .containsExactly(
+                        new RouteOptions(RouteOptions.Objective.DELAY, 40_000L, 2_500L, List.of("d03", "d17")),
+                        RouteOptions.NONE);
+        assertThat(errors.listMessages()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            max delay          | 40     | has no unit
+            optimize           | speed  | is not hops, price or delay
+            Latency            | 40 ms  | would only become a label; select it
+            Delay budget (ms)  | 40     | would only become a label; select it
+            max jitter         | 1 ms   | would only become a label; select it
+            Avoid              | d17    | would only become a label; select it
+            repeat             | weekly | write one for each date
+            Repeat until       | May    | write one for each date
+            until              | May    | write one for each date
+            Recurrence         | weekly | write one for each date
+            """)
+    void rejectsAnInstructionThatWouldHaveNoEffect(String heading, String cell, String expectedMessage)
+            throws IOException {
+        parseRows((HEADER.strip() + "," + heading + "\nm1,a,b,6," + TIMES + ",," + cell).getBytes(UTF_8), null);
+
+        assertThat(errors.listMessages()).singleElement().asString().contains(heading, expectedMessage);
     }
 
     @Test
@@ -45,7 +85,8 @@ class ScheduleParserTest {
         String text = ("\uFEFF" + HEADER + "m1,a,b,1.485," + TIMES + ",").replace(',', '\t');
 
         assertThat(parseRows(text.getBytes(UTF_16LE), null))
-                .containsExactly(new ScheduleRow(2, "m1", "a", "b", 1485, START, END, false, null, null, Map.of()));
+                .containsExactly(new ScheduleRow(
+                        2, "m1", "a", "b", 1485, START, END, false, null, null, RouteOptions.NONE, Map.of()));
     }
 
     @ParameterizedTest

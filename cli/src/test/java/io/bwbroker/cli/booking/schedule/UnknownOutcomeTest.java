@@ -6,6 +6,7 @@ import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.DomainEndpoint;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.FederationClient.OriginResults;
+import io.bwbroker.client.RouteOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -39,6 +40,7 @@ class UnknownOutcomeTest {
                         index == 0,
                         null,
                         null,
+                        RouteOptions.NONE,
                         Map.of()))
                 .toList();
         var booked = new BookedFeeds(

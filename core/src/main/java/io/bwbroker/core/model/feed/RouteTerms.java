@@ -37,12 +37,15 @@ public final class RouteTerms {
         if (sent.hasMaxDelayDifferenceUs()) {
             shared.setMaxDelayDifferenceUs(sent.getMaxDelayDifferenceUs());
         }
-        setOptions(
-                effective,
-                narrowOptions(feedOptions, shared.build()),
-                overrideOptions(
-                        effective.getOwnRouteOptions(),
-                        sent.toBuilder().clearMaxDelayDifferenceUs().build()));
+        RouteOptions.Builder own = overrideOptions(effective.getOwnRouteOptions(), sent).toBuilder()
+                .clearMaxDelayDifferenceUs();
+        // A request that repeats a value of the feed follows its later changes.
+        sent.getAllFields().forEach((field, value) -> {
+            if (value.equals(feedOptions.getAllFields().get(field))) {
+                own.clearField(field);
+            }
+        });
+        setOptions(effective, narrowOptions(feedOptions, shared.build()), own.build());
     }
 
     /** Completes {@code effective}, which the origin has planned, and which has the {@code own_route_options} that it inherits. */
