@@ -222,7 +222,7 @@ class ConsoleFiguresIT extends ConsoleFixture {
                 Map.of("link", "wz", "start", tomorrow.plus(1, HOURS), "end", tomorrow.plus(2, HOURS)));
         openPanel("dearer");
         browser.awaitText(
-                "#details .warning",
+                PANEL_WARNING,
                 "From .* will have no working path.*costs 8.00 EUR, against 7.00 EUR booked.* 15% or more");
         openChange();
         browser.typeText("#reroute-percent", "15");

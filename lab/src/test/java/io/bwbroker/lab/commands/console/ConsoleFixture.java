@@ -63,6 +63,9 @@ abstract class ConsoleFixture {
               - {id: standby, domain: u, capacity_mbps: 1000000}
             """;
 
+    /** The quote of an extension arrives later, and puts its own warnings first. */
+    static final String PANEL_WARNING = "#details .warning:not(#extension-price *)";
+
     static TestCluster cluster;
     static FederationClient federation;
     static Browser browser;

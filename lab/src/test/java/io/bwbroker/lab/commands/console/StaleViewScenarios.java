@@ -235,7 +235,7 @@ abstract class StaleViewScenarios extends ConsoleFixture {
                         "lost-backup",
                         createRequest("arena", "studio", 1000).start(tomorrow).diverseFrom("advised")));
         openPanel("advised");
-        browser.awaitText("#details .warning", "choose Change, and then Book without an edit");
+        browser.awaitText(PANEL_WARNING, "choose Change, and then Book without an edit");
         openChange();
         browser.click("#book");
         browser.awaitText("#details", "Confirmed.*Status.scheduled");
@@ -252,7 +252,7 @@ abstract class StaleViewScenarios extends ConsoleFixture {
         terminateReservation("u", reserveFeed("reduced-2", request));
 
         openPanel("match:reduced");
-        browser.awaitText("#details .warning", "terminated.*reduced-2");
+        browser.awaitText(PANEL_WARNING, "terminated.*reduced-2");
         openChange();
         browser.click("#book");
 
