@@ -58,8 +58,9 @@ final class NodeConnection {
      * Opens the HTTP/2 connection with one status call that concurrent callers share. Otherwise {@link HttpClient}
      * performs a TLS handshake for every request that starts before the first handshake ends.
      */
-    void connect(Duration timeout) throws IOException, InterruptedException {
-        await(getConnection(), timeout, timeout::toNanos, false);
+    void connect(Duration silenceTimeout, Duration timeout) throws IOException, InterruptedException {
+        // TCP and TLS take a round trip each before the status call.
+        await(getConnection(), silenceTimeout.plusNanos(2 * minRoundTripNanos), timeout::toNanos, false);
     }
 
     /**

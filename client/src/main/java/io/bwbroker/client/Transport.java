@@ -145,8 +145,9 @@ final class Transport implements AutoCloseable {
             boolean maybeExecuted = false;
             String lastResult;
             try {
-                node.connect(limitToDeadline(
-                        answered ? silenceTimeout : silenceTimeout.plus(FIRST_CONNECT_TIMEOUT), deadlineNanos));
+                node.connect(
+                        answered ? silenceTimeout : silenceTimeout.plus(FIRST_CONNECT_TIMEOUT),
+                        limitToDeadline(timeout, deadlineNanos));
                 maybeExecuted = true;
                 HttpResponse<T> response = node.send(
                         createRequest(node, call),

@@ -119,6 +119,11 @@ final class NodeEnvironment implements BrokerEnvironment {
     }
 
     @Override
+    public int getBorderDistanceMs(String neighbourId) {
+        return peers.getNeighbours().getDistanceMs(neighbourId);
+    }
+
+    @Override
     public RandomGenerator getRandom() {
         return random;
     }

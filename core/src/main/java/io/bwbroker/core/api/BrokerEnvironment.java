@@ -44,6 +44,11 @@ public interface BrokerEnvironment {
         return DiskSpace.SUFFICIENT;
     }
 
+    /** Returns the network's round trip to the leader of {@code neighbourId} without any queueing, or 0 if that is unknown. */
+    default int getBorderDistanceMs(String neighbourId) {
+        return 0;
+    }
+
     /** Returns the source of routing and backoff choices. */
     RandomGenerator getRandom();
 

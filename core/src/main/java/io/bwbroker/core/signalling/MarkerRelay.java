@@ -5,6 +5,7 @@ import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.NeighbourBudget;
+import io.bwbroker.core.state.PathDistances;
 import io.bwbroker.core.state.PathMonitor;
 import io.bwbroker.proto.PathMarker;
 import io.bwbroker.proto.Signal;
@@ -51,6 +52,11 @@ final class MarkerRelay implements PathMonitor.Transport {
     }
 
     @Override
+    public int getBorderDistanceMs(String neighbourId) {
+        return environment.getBorderDistanceMs(neighbourId);
+    }
+
+    @Override
     public void sendMarker(List<String> path, long sentMs) {
         PathMarker marker = PathMarker.newBuilder()
                 .addDomains(domainId)
@@ -89,9 +95,16 @@ final class MarkerRelay implements PathMonitor.Transport {
         List<String> domains = marker.getDomainsList();
         if (!marker.getReturning() && index + 1 < domains.size() && acceptsMarkers(domains.get(index + 1))) {
             onRelayed.run();
-            sendToNeighbour(domains.get(index + 1), marker);
+            String nextId = domains.get(index + 1);
+            int distanceMs = Math.clamp(
+                    (long) marker.getOnwardDistanceMs() + getBorderDistanceMs(nextId),
+                    0,
+                    PathDistances.MAX_DISTANCE_MS);
+            sendToNeighbour(
+                    nextId, marker.toBuilder().setOnwardDistanceMs(distanceMs).build());
         } else if (index == 0) {
             onRelayed.run();
+            monitor.getDistances().recordDistance(domains, marker.getOnwardDistanceMs(), marker.getReachedEnd());
             monitor.onMarkerReturned(domains.subList(1, domains.size()), marker.getSentMs(), marker.getReachedEnd());
         } else {
             log.runWhenAllDurable(() -> {

@@ -394,7 +394,7 @@ public final class Participant implements NeighbourListener {
     public void onNeighbourDisconnected(String neighbourId) {
         sender.markDisconnected(neighbourId);
         // Tells the origins as soon as the neighbour counts as down, rather than at their next retransmission.
-        scheduler.schedule(SignalSender.FAILOVER_GRACE_MS, () -> {
+        scheduler.schedule(sender.getFailoverGraceMs(neighbourId), () -> {
             for (Participation participation : participations.listAll()) {
                 if (participation.isHolding() && neighbourId.equals(participation.local.getDownstreamDomain())) {
                     sender.reportIfUnreachable(participation.local);

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends signals along the path of an attempt, and knows which neighbours are down. */
 final class SignalSender {
     /** A neighbour without a session is presumed to be electing a leader for this long. */
-    static final long FAILOVER_GRACE_MS = 300;
+    private static final long FAILOVER_GRACE_MS = 300;
 
     private final LeaderLog log;
     private final Scheduler scheduler;
@@ -157,7 +157,7 @@ final class SignalSender {
     /** Answers {@code UNREACHABLE} and returns true if the next domain is known to be down. */
     boolean reportIfUnreachable(LocalAttempt local) {
         String next = local.getDownstreamDomain();
-        if (local.isLast() || getAbsenceMs(next) < FAILOVER_GRACE_MS) {
+        if (local.isLast() || isConnected(next) || getAbsenceMs(next) < getFailoverGraceMs(next)) {
             return false;
         }
         sendUpstream(
@@ -194,6 +194,11 @@ final class SignalSender {
 
     boolean isConnected(String domainId) {
         return connectedNeighbours.contains(domainId);
+    }
+
+    /** A new leader announces itself, and both ends confirm the session, which takes up to two round trips. */
+    long getFailoverGraceMs(String domainId) {
+        return FAILOVER_GRACE_MS + 2L * environment.getBorderDistanceMs(domainId);
     }
 
     /** Returns for how long this leader has had no session with {@code domainId}, or 0 if it has one. */

@@ -37,6 +37,10 @@ public final class PathMonitor {
         boolean acceptsMarkers(String neighbourId);
 
         void sendMarker(List<String> path, long sentMs);
+
+        default int getBorderDistanceMs(String neighbourId) {
+            return 0;
+        }
     }
 
     private static final class PathState {
@@ -95,6 +99,7 @@ public final class PathMonitor {
     private final Scheduler scheduler;
     private final Consumer<List<String>> drainListener;
     private final Map<List<String>, PathState> statesByPath = new HashMap<>();
+    private final PathDistances distances;
     private Transport transport = new Transport() {
         @Override
         public boolean acceptsMarkers(String neighbourId) {
@@ -112,6 +117,15 @@ public final class PathMonitor {
     PathMonitor(Scheduler scheduler, Consumer<List<String>> drainListener) {
         this.scheduler = scheduler;
         this.drainListener = drainListener;
+        this.distances = new PathDistances(scheduler, this);
+    }
+
+    public PathDistances getDistances() {
+        return distances;
+    }
+
+    Transport getTransport() {
+        return transport;
     }
 
     public void setTransport(Transport newTransport) {

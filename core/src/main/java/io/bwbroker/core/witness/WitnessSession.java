@@ -22,7 +22,14 @@ final class WitnessSession {
     /** No answer waits longer for a witness. */
     static final long TIMEOUT_MS = 2000;
 
-    private static final int MAX_OPEN_BATCH_COUNT = 8;
+    /** This many batches may always be in flight. With fewer batches, each collects the deposits of more entries. */
+    private static final int MIN_PIPELINE_LENGTH = 8;
+
+    /** A distant witness gets one more for each such part of its distance, which is less than a replication round. */
+    private static final int DISTANCE_PER_BATCH_MS = 2;
+
+    /** Of a longer pipeline. A session buffers twice as much. */
+    private static final int MAX_PIPELINE_BYTES = 1 << 20;
 
     /** The {@code previous_id} of the empty batch that starts a session. */
     private static final long UNKNOWN_ID = Long.MAX_VALUE;
@@ -254,15 +261,28 @@ final class WitnessSession {
             }
             return;
         }
-        while (!closed && !reading && sentId < durableId && openBatches.size() < MAX_OPEN_BATCH_COUNT) {
+        while (!closed && !reading && sentId < durableId && !isPipelineFull()) {
             sendNextBatch(durableId);
         }
         if (sentId >= durableId) {
             hasCaughtUp = true;
             state = state == State.CATCHING_UP ? State.CURRENT : state;
-        } else if (!hasCaughtUp && state == State.CURRENT && openBatches.size() == MAX_OPEN_BATCH_COUNT) {
+        } else if (!hasCaughtUp && state == State.CURRENT && isPipelineFull()) {
             state = State.CATCHING_UP;
         }
+    }
+
+    private boolean isPipelineFull() {
+        if (openBatches.size() < MIN_PIPELINE_LENGTH) {
+            return false;
+        }
+        int distanceMs =
+                reader.scheduler().getOutbox().getPathMonitor().getDistances().getBorderDistanceMs(witnessId);
+        return openBatches.size() >= MIN_PIPELINE_LENGTH + distanceMs / DISTANCE_PER_BATCH_MS
+                || openBatches.stream()
+                                .mapToInt(batch -> batch.message.getSerializedSize())
+                                .sum()
+                        >= MAX_PIPELINE_BYTES;
     }
 
     private void sendNextBatch(long durableId) {

@@ -9,6 +9,7 @@ import io.bwbroker.core.broker.warmup.SimulatedEnvironment;
 import io.bwbroker.core.model.store.MemoryStore;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.PathMarker;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
@@ -33,6 +34,7 @@ final class OverloadModel {
         private double credit;
         double setupsPerS = 100_000;
         long distanceMs = 1;
+        private boolean isMeasured;
         double lossProbability;
         int signalCount;
 
@@ -40,11 +42,31 @@ final class OverloadModel {
             this.domainId = domainId;
         }
 
+        /** The origins know this distance. The neighbour also returns markers from now on, which its first one announces. */
+        void setMeasuredDistance(long newDistanceMs) {
+            distanceMs = newDistanceMs;
+            isMeasured = true;
+            PathMarker marker =
+                    PathMarker.newBuilder().addDomains("a").addDomains(domainId).build();
+            origins.forEach(origin -> returnMarker(origin, marker));
+        }
+
+        private void returnMarker(Broker origin, PathMarker marker) {
+            origin.onSignal(
+                    domainId,
+                    Signal.newBuilder()
+                            .setMarker(marker.toBuilder().setReturning(true).setReachedEnd(true))
+                            .build());
+        }
+
         private void answerSignals() {
             credit = Math.min(credit, 1) + 2 * setupsPerS / 1000;
             for (; credit >= 1 && !queue.isEmpty() && queue.element().dueMs <= nowMs; credit--) {
                 Delivery delivery = queue.remove();
                 signalCount++;
+                if (delivery.signal.hasMarker()) {
+                    returnMarker(delivery.origin, delivery.signal.getMarker());
+                }
                 Signal.Builder answer = Signal.newBuilder().setAttempt(delivery.signal.getAttempt());
                 switch (delivery.signal.getType()) {
                     case HOLD -> answer.setType(Signal.Type.HELD).addOffers(Offer.getDefaultInstance());
@@ -174,6 +196,11 @@ final class OverloadModel {
                     @Override
                     public int getPacingDelayMs() {
                         return pacingDelayMs;
+                    }
+
+                    @Override
+                    public int getBorderDistanceMs(String neighbourId) {
+                        return neighbourId.equals("z") && hub.isMeasured ? (int) hub.distanceMs : 0;
                     }
 
                     @Override

@@ -58,6 +58,9 @@ final class NodeConnection extends Http2EventAdapter {
     /** No awaited exchange times out earlier. */
     private long nextTimeoutNanos = System.nanoTime();
 
+    /** The fastest ping or exchange so far, or 0. It lengthens the silence timeout of a distant node. */
+    private long minRoundTripNanos;
+
     private long lastTimerNanos;
     private boolean pingSent;
     private boolean silent;
@@ -147,7 +150,7 @@ final class NodeConnection extends Http2EventAdapter {
             pingSent = true;
             getHandler(open).encoder().writePing(open, false, nowNanos, open.newPromise());
             open.flush();
-        } else if (pingSent && !silent && silenceNanos > silenceTimeoutNanos) {
+        } else if (pingSent && !silent && silenceNanos > silenceTimeoutNanos + minRoundTripNanos) {
             silent = true;
             return true;
         }
@@ -228,13 +231,22 @@ final class NodeConnection extends Http2EventAdapter {
             flush = new DeferredFlush(readContext.channel());
             nextStreamId = 3;
             Http2Handlers.setConnectionWindow(getHandler(readContext).connection(), WINDOW_BYTES);
+            getHandler(readContext)
+                    .encoder()
+                    .writePing(readContext, false, System.nanoTime(), readContext.newPromise());
         }
         recordRead();
     }
 
     @Override
-    public void onPingAckRead(ChannelHandlerContext readContext, long data) {
+    public void onPingAckRead(ChannelHandlerContext readContext, long sentNanos) {
         recordRead();
+        recordRoundTrip(sentNanos);
+    }
+
+    private void recordRoundTrip(long sentNanos) {
+        long roundTripNanos = activityNanos - sentNanos;
+        minRoundTripNanos = minRoundTripNanos == 0 ? roundTripNanos : Math.min(minRoundTripNanos, roundTripNanos);
     }
 
     @Override
@@ -250,6 +262,7 @@ final class NodeConnection extends Http2EventAdapter {
         recordRead();
         Exchange exchange = exchanges.get(streamId);
         if (exchange != null) {
+            recordRoundTrip(exchange.sentNanos);
             exchange.status = AsciiString.of(headers.status()).parseInt();
             exchange.retryAfterS = headers.getInt(RETRY_AFTER, 0);
             CharSequence leaderUrl = headers.get(BROKER_LEADER);

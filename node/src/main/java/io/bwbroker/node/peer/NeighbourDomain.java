@@ -39,7 +39,6 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(NeighbourDomain.class);
     private static final PeerEndpoint.Limits LIMITS = new PeerEndpoint.Limits(SignalWriter.MAX_BATCH_BYTES, 4 << 20);
     private static final long MAX_UNSENT_KERNEL_BYTES = 128 << 10;
-    private static final ByteBuffer EMPTY_PAYLOAD = ByteBuffer.allocate(0);
 
     /** No leader of the neighbour is known. */
     private static final Dialler.Schedule SEARCH_SCHEDULE = new Dialler.Schedule(0, 0, 100, 400);
@@ -55,7 +54,8 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
     /** A follower probes about this many times per tick interval. */
     private static final int PROBES_PER_TICK = 5;
 
-    private record Session(PeerConnection connection, SignalWriter signals, RequestExchange requests) {}
+    private record Session(
+            PeerConnection connection, SignalWriter signals, RequestExchange requests, DistanceMeter meter) {}
 
     private final String domainId;
     private final Connector connector;
@@ -76,6 +76,9 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
     /** The probes that this follower has sent since its leader began to ask for them. */
     private long probeCount;
 
+    /** It outlasts a session, since the next leader is probably about as far. */
+    private int distanceMs;
+
     NeighbourDomain(String domainId, Connector connector, NeighbourSessions owner) {
         this.domainId = domainId;
         this.connector = connector;
@@ -85,6 +88,10 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
     @Nullable
     PeerEndpoint findEndpoint(String nodeId) {
         return endpointsByNodeId.get(nodeId);
+    }
+
+    int getDistanceMs() {
+        return distanceMs;
     }
 
     boolean hasSession() {
@@ -170,7 +177,7 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
     void checkSession() {
         if (session != null && selected != null) {
             selected.closeIfSilent();
-            session.connection().sendFrame(FrameType.HEARTBEAT, EMPTY_PAYLOAD);
+            session.connection().sendFrame(FrameType.HEARTBEAT, session.meter().createHeartbeat(System.nanoTime()));
             return;
         }
         for (NeighbourConnection connection : connections.values()) {
@@ -226,6 +233,9 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
         Session current = acceptSessionFrame(peerConnection, type);
         switch (type) {
             case HEARTBEAT -> {
+                current.meter().recordHeartbeat(ByteBuffer.wrap(payload), System.nanoTime());
+                int measuredMs = current.meter().getDistanceMs(Transports.getRoundTripMs(peerConnection.getChannel()));
+                distanceMs = current.meter().hasSample() ? measuredMs : Math.max(distanceMs, measuredMs);
                 NeighbourConnection connection = Objects.requireNonNull(selected);
                 if (connection.recordHeartbeat() > PeerReleases.MAX_HEARTBEATS_BEFORE_SIGNALS) {
                     refuseLeader(connection);
@@ -289,7 +299,8 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
             session = new Session(
                     connection,
                     new SignalWriter(connection),
-                    new RequestExchange(domainId, connection, this::handleRequest));
+                    new RequestExchange(domainId, connection, this::handleRequest),
+                    new DistanceMeter());
             reportedTerm = owner.getLeaderTerm();
             owner.getListener().onNeighbourConnected(domainId);
         } else if (session == null && reportedTerm != NO_TERM && reportedTerm == owner.getLeaderTerm()) {

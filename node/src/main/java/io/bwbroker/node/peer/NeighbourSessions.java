@@ -80,6 +80,12 @@ final class NeighbourSessions implements Neighbours {
     }
 
     @Override
+    public int getDistanceMs(String domainId) {
+        NeighbourDomain domain = domains.get(domainId);
+        return domain == null ? 0 : domain.getDistanceMs();
+    }
+
+    @Override
     public Map<String, Boolean> getConnectionStates() {
         Map<String, Boolean> states = new TreeMap<>();
         if (leaderTerm != NO_TERM) {

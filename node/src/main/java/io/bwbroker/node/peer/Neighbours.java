@@ -30,6 +30,11 @@ public interface Neighbours {
 
     void setRequestHandler(RequestHandler handler);
 
+    /** Returns the round trip to the leader of {@code domainId} without queueing, or 0 if that is unknown. */
+    default int getDistanceMs(String domainId) {
+        return 0;
+    }
+
     /** Returns, for each neighbour, whether a session is established. It is empty unless this node leads. */
     Map<String, Boolean> getConnectionStates();
 }

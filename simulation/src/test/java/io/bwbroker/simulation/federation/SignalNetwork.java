@@ -21,6 +21,7 @@ public final class SignalNetwork {
     private final Federation federation;
     private final Scheduler scheduler;
     private final Set<Direction> cuts = new HashSet<>();
+    private final Map<Direction, Long> delaysUs = new HashMap<>();
     private Predicate<Envelope> interceptor = envelope -> false;
     private Predicate<Envelope> borderInterceptor = envelope -> false;
     private Predicate<Envelope> markerInterceptor = envelope -> false;
@@ -63,6 +64,17 @@ public final class SignalNetwork {
         processingTimesUsByDomain.put(domainId, timeUs);
     }
 
+    /** Replaces {@link Conditions#hopDelayUs} for one border. */
+    public void setDelayUs(String firstId, String secondId, long delayUs) {
+        delaysUs.put(new Direction(firstId, secondId), delayUs);
+        delaysUs.put(new Direction(secondId, firstId), delayUs);
+    }
+
+    long getDelayUs(String from, String to) {
+        long defaultUs = federation.getConditions().hopDelayUs();
+        return delaysUs.isEmpty() ? defaultUs : delaysUs.getOrDefault(new Direction(from, to), defaultUs);
+    }
+
     public void setCut(String from, String to, boolean cut) {
         if (cut ? cuts.add(new Direction(from, to)) : cuts.remove(new Direction(from, to))) {
             federation.trace("%s -> %s cut=%s", from, to, cut);
@@ -100,7 +112,7 @@ public final class SignalNetwork {
             boolean late = scheduler.drawBoolean(conditions.longDelayProbability());
             long delayUs = late
                     ? scheduler.drawDurationUs(10_000, 10_000_000)
-                    : conditions.addJitter(conditions.hopDelayUs(), scheduler);
+                    : conditions.addJitter(getDelayUs(envelope.from(), to), scheduler);
             boolean lost = scheduler.drawBoolean(conditions.lossProbability());
             if (late || lost) {
                 federation.getFaults().recordFault(envelope.from(), to);
@@ -124,7 +136,7 @@ public final class SignalNetwork {
                 || !sender.sessions.containsKey(envelope.to())) {
             return;
         }
-        scheduler.schedule(conditions.hopDelayUs(), () -> {
+        scheduler.schedule(getDelayUs(envelope.from(), envelope.to()), () -> {
             if (!isCut(envelope.from(), envelope.to())) {
                 destination.listLeaders().forEach(leader -> deliver(borderRewriter.apply(envelope), leader));
             } else if (!repeated) {

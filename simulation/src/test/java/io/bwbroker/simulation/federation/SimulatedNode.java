@@ -184,6 +184,11 @@ public final class SimulatedNode implements StateMachine, BrokerEnvironment {
     }
 
     @Override
+    public int getBorderDistanceMs(String neighbourId) {
+        return (int) (2 * federation.getNetwork().getDelayUs(domain.getId(), neighbourId) / 1000);
+    }
+
+    @Override
     public OptionalLong getMajorityTimeMs() {
         clockReadCount++;
         return domain.isIsolated(index) ? OptionalLong.empty() : OptionalLong.of(domain.getMajorityTimeMs());

@@ -1,6 +1,7 @@
 package io.bwbroker.core.origin.calls;
 
 import com.google.common.collect.Iterables;
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.feed.FeedPlanner.Plan;
 import io.bwbroker.core.model.feed.FeedPlanner.Variant;
 import io.bwbroker.core.model.feed.FeedState;
@@ -122,11 +123,24 @@ final class PlanSelector {
                 return true;
             }
         }
-        scheduler.schedule(
+        scheduleTimeout(
+                call,
                 QUOTE_TIMEOUT_MS,
-                () -> call.runHandler(
-                        () -> plansByFeedId.keySet().forEach(feedId -> recordResult.accept(feedId, List.of()))));
+                0,
+                () -> plansByFeedId.keySet().forEach(feedId -> recordResult.accept(feedId, List.of())));
         return true;
+    }
+
+    /** The time in the network does not count, so that distance does not change the variant. {@code extensionMs} has been granted. */
+    private void scheduleTimeout(PendingCall<?> call, long delayMs, long extensionMs, Runnable action) {
+        scheduler.schedule(delayMs, () -> {
+            long transitMs = Math.min(call.estimateTransitMs(), Limits.DEADLINE_MS / 2);
+            if (transitMs > extensionMs) {
+                scheduleTimeout(call, transitMs - extensionMs, transitMs, action);
+            } else {
+                call.runHandler(action);
+            }
+        });
     }
 
     /** {@code quoted} ends with the first refusal, and is empty after a timeout. */

@@ -4,14 +4,20 @@ import io.bwbroker.core.model.routing.Route;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.IntSupplier;
+import java.util.function.ToIntFunction;
 
 /**
  * The number of requests that may be in progress toward one destination. It holds their mean round trip at a target, so
  * that the queue stands at the origin, where it costs nothing, and not in the domains of the path. See docs/carrier/overload.md.
+ *
+ * <p>Requests that are crossing the network load no domain. So the window has two parts: the adaptive size, for the time in the domains,
+ * and the answers within the last distance, which are the path's rate times that distance. See journal/decisions/distance.md.
  */
 final class CongestionWindow {
-    /** A longer round trip is queueing or a cold start rather than distance. */
+    /** A longer round trip, without the distance, is queueing or a cold start. */
     private static final long MAX_BASE_ROUND_TRIP_MS = 250;
     /** A base round trip rises by 1 ms in this time of use, so that it follows a route that has become slower. */
     private static final long BASE_DRIFT_PERIOD_MS = 300;
@@ -25,6 +31,7 @@ final class CongestionWindow {
         final long maxMs;
         double roundTripMs;
         long updateMs;
+        int distanceMs;
 
         Base(long maxMs) {
             this.maxMs = maxMs;
@@ -33,25 +40,48 @@ final class CongestionWindow {
     }
 
     private final int maxSize;
-    /** The target round trip is twice the route's base round trip plus this. */
+    /** The target round trip is the route's distance, twice the rest of its base round trip, and this. */
     private final IntSupplier targetDelayMs;
 
     private final Map<List<String>, Base> basesByRoute = new HashMap<>();
     /** A release waits for one replication round in each domain, and a hold for one in all. */
     private final Map<List<String>, Base> releaseBasesByRoute = new HashMap<>();
 
+    private final ToIntFunction<List<String>> distanceMsByRoute;
+    /** For each recent answer, its time plus the distance of its route. */
+    private final Queue<Long> transitEndTimesMs = new PriorityQueue<>(1);
+
     private double size;
+    /** Without the distance. */
     private long targetMs;
 
-    CongestionWindow(int initialSize, int maxSize, IntSupplier targetDelayMs) {
+    private long lastDistanceMs;
+    private long lastDecreaseMs;
+
+    CongestionWindow(
+            int initialSize, int maxSize, IntSupplier targetDelayMs, ToIntFunction<List<String>> distanceMsByRoute) {
+        this.distanceMsByRoute = distanceMsByRoute;
+        // Until the first answer, silence may be distance.
+        this.lastDistanceMs = 2 * MAX_BASE_ROUND_TRIP_MS;
         this.targetDelayMs = targetDelayMs;
         this.targetMs = targetDelayMs.getAsInt();
         this.maxSize = maxSize;
         this.size = Math.min(initialSize, maxSize);
     }
 
-    double getSize() {
-        return size;
+    double getSize(long nowMs) {
+        return size + countInTransit(nowMs);
+    }
+
+    long getLastDecreaseMs() {
+        return lastDecreaseMs;
+    }
+
+    private int countInTransit(long nowMs) {
+        while (!transitEndTimesMs.isEmpty() && transitEndTimesMs.element() <= nowMs) {
+            transitEndTimesMs.remove();
+        }
+        return transitEndTimesMs.size();
     }
 
     void resetSize() {
@@ -65,38 +95,59 @@ final class CongestionWindow {
 
     /** Returns the target round trip of the route that answered last. */
     long getTargetMs() {
-        return targetMs;
+        return targetMs + lastDistanceMs;
     }
 
     /** Grows the window by up to 1 for an early answer, and shrinks it by 1 for each further target that a late one took. */
     void recordRoundTrip(Route route, long roundTripMs, int activeCount, long nowMs) {
-        adaptSize(getBase(basesByRoute, route.domains(), MAX_BASE_ROUND_TRIP_MS), 0, roundTripMs, activeCount, nowMs);
+        Base base = getBase(basesByRoute, route.domains(), MAX_BASE_ROUND_TRIP_MS);
+        adaptSize(base, distanceMsByRoute.applyAsInt(route.domains()), 0, roundTripMs, activeCount, nowMs);
     }
 
     /** As {@link #recordRoundTrip}, for a release across {@code domains}, each of which adds {@code pacingDelayMs} however small the window is. */
     void recordReleaseRoundTrip(
             List<String> domains, int pacingDelayMs, long roundTripMs, int activeCount, long nowMs) {
         Base base = getBase(releaseBasesByRoute, domains, 2 * MAX_BASE_ROUND_TRIP_MS);
-        adaptSize(base, domains.size() * pacingDelayMs, roundTripMs, activeCount, nowMs);
+        adaptSize(
+                base,
+                distanceMsByRoute.applyAsInt(domains),
+                domains.size() * pacingDelayMs,
+                roundTripMs,
+                activeCount,
+                nowMs);
     }
 
-    private void adaptSize(Base base, int extraDelayMs, long roundTripMs, int activeCount, long nowMs) {
-        targetMs = 2 * updateBaseMs(base, roundTripMs, nowMs) + targetDelayMs.getAsInt() + extraDelayMs;
-        changeSize(1 - (double) roundTripMs / targetMs, activeCount);
+    private void adaptSize(
+            Base base, int reportedDistanceMs, int extraDelayMs, long roundTripMs, int activeCount, long nowMs) {
+        long baseMs = updateBaseMs(base, reportedDistanceMs, roundTripMs, nowMs);
+        lastDistanceMs = Math.min(reportedDistanceMs, baseMs);
+        targetMs = 2 * (baseMs - lastDistanceMs) + targetDelayMs.getAsInt() + extraDelayMs;
+        double change = 1 - (double) roundTripMs / getTargetMs();
+        // A wrong guess costs a round trip, so a delay that is shorter than the distance leaves the unused part of the
+        // window.
+        changeSize(change, roundTripMs - getTargetMs() > lastDistanceMs ? activeCount : Integer.MAX_VALUE, nowMs);
+        if (lastDistanceMs > 0) {
+            transitEndTimesMs.add(nowMs + lastDistanceMs);
+        }
     }
 
     /** Records that a domain has answered {@code OVERLOADED}. */
-    void recordOverload(int activeCount) {
-        changeSize(-1, activeCount);
+    void recordOverload(int activeCount, long nowMs) {
+        changeSize(-1, activeCount, nowMs);
     }
 
     void growSize() {
-        changeSize(1, 0);
+        size = Math.min(size + 1, maxSize);
     }
 
-    private void changeSize(double change, int activeCount) {
-        // Shrinking the unused part of the window would have no effect.
-        size = Math.clamp((change < 0 ? Math.min(size, activeCount) : size) + change, 1, maxSize);
+    private void changeSize(double change, int activeCount, long nowMs) {
+        int inTransitCount = countInTransit(nowMs);
+        if (change < 0) {
+            lastDecreaseMs = nowMs;
+            // Shrinking the unused part of the window would have no effect.
+            size = Math.min(size, activeCount - inTransitCount);
+        }
+        size = Math.clamp(size + change, 1, maxSize);
     }
 
     private static Base getBase(Map<List<String>, Base> bases, List<String> domains, long maxMs) {
@@ -111,9 +162,15 @@ final class CongestionWindow {
         return base;
     }
 
-    private static long updateBaseMs(Base base, long roundTripMs, long nowMs) {
+    private static long updateBaseMs(Base base, int distanceMs, long roundTripMs, long nowMs) {
+        if (distanceMs > base.distanceMs && distanceMs > base.roundTripMs) {
+            // The base predates the news of this distance.
+            base.roundTripMs = (double) roundTripMs;
+        }
+        base.distanceMs = distanceMs;
         double driftMs = Math.min(1, (double) (nowMs - base.updateMs) / BASE_DRIFT_PERIOD_MS);
-        base.roundTripMs = Math.min(base.roundTripMs + driftMs, (double) Math.min(roundTripMs, base.maxMs));
+        base.roundTripMs =
+                Math.min(base.roundTripMs + driftMs, (double) Math.min(roundTripMs, base.maxMs + distanceMs));
         base.updateMs = nowMs;
         return (long) base.roundTripMs;
     }

@@ -138,6 +138,11 @@ public final class PendingCalls {
             }
         }
 
+        /** Estimates how long the quotes of this call have spent in the network. */
+        public long estimateTransitMs() {
+            return permit == null ? 0 : permit.estimateTransitMs();
+        }
+
         private void leaveQueue() {
             if (waiter != null) {
                 waiter.remove();

@@ -31,7 +31,11 @@ public final class ProbeQueue {
 
     ProbeQueue(Scheduler scheduler, int maxWindowSize, IntSupplier targetDelayMs) {
         this.scheduler = scheduler;
-        this.window = new CongestionWindow(INITIAL_WINDOW_SIZE, maxWindowSize, targetDelayMs);
+        this.window = new CongestionWindow(
+                INITIAL_WINDOW_SIZE,
+                maxWindowSize,
+                targetDelayMs,
+                scheduler.getOutbox().getPathMonitor().getDistances()::getDistanceMs);
     }
 
     /** Calls {@link Prober#openProbe}, now or when it is the turn of {@code prober}. */
@@ -78,7 +82,7 @@ public final class ProbeQueue {
     }
 
     private void startWaitingProbes() {
-        while (!waiters.isEmpty() && openCount < window.getSize()) {
+        while (!waiters.isEmpty() && openCount < window.getSize(scheduler.getMonotonicMs())) {
             openCount++;
             waiters.removeFirst().openProbe();
         }

@@ -3,6 +3,7 @@ package io.bwbroker.core.origin.flow;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
+import io.bwbroker.core.state.PathDistances;
 import io.bwbroker.core.state.Scheduler;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -31,7 +32,9 @@ public final class RequestQueue {
     private static final int FLOOD_WINDOW_COUNT = 4;
     /** With this many active requests and no signal for a target round trip, the path has stalled. */
     private static final int MIN_STALLED_COUNT = 4;
-    /** After this time without a request, the size of the window is out of date. */
+    /** With this many active requests, the distances of their routes are measured. */
+    private static final int MIN_MEASURED_COUNT = 32;
+    /** After this time without a request, or with neither a wait nor a late answer, the size of the window is out of date. */
     private static final long IDLE_TIMEOUT_MS = 1000;
     /** Bounds a turn of the state thread. Work toward a dead carrier returns its permit at once, so no window does. */
     private static final int MAX_GRANTS_PER_TURN = 256;
@@ -43,6 +46,8 @@ public final class RequestQueue {
         private boolean granted;
         private boolean released;
         private boolean suspended;
+        private int sendCount;
+        private List<String> lastDomains = List.of();
         private @Nullable Runnable grantAction;
         /** The permits of a group toward its other destinations, by the site. They are released with this one. */
         private Map<String, Permit> partsBySite = Map.of();
@@ -91,6 +96,22 @@ public final class RequestQueue {
                     domains, control.getPacingDelayMs(), roundTripMs, activeCount, scheduler.getMonotonicMs());
         }
 
+        /** Called for each signal that is sent along {@code domains}. Their distance matters only to a window that may fill, and to a series of quotes. */
+        public void recordSend(List<String> domains) {
+            lastDomains = domains;
+            sendCount++;
+            if (activeCount >= MIN_MEASURED_COUNT
+                    || !waitingShares.isEmpty()
+                    || (priorityQueue != null && sendCount > 1)) {
+                distances.measureDistance(domains);
+            }
+        }
+
+        /** Estimates how long the signals of this permit spend in the network, if they follow each other. */
+        long estimateTransitMs() {
+            return (long) sendCount * distances.getDistanceMs(lastDomains);
+        }
+
         /** Records any signal from the path. */
         public void recordSignal() {
             lastProgressMs = scheduler.getMonotonicMs();
@@ -113,7 +134,7 @@ public final class RequestQueue {
         }
 
         public void recordOverload() {
-            window.recordOverload(activeCount);
+            window.recordOverload(activeCount, scheduler.getMonotonicMs());
         }
 
         /** Returns the number of active requests toward the destination. */
@@ -225,6 +246,7 @@ public final class RequestQueue {
     /** The share that was served last is last. */
     private final SequencedSet<Share> waitingShares = new LinkedHashSet<>();
 
+    private final PathDistances distances;
     private final CongestionWindow window;
     private @Nullable ProbeQueue probeQueue;
     private int activeCount;
@@ -232,6 +254,7 @@ public final class RequestQueue {
     private int customerCount;
 
     private long lastProgressMs;
+    private long lastWaitMs;
     private boolean drainScheduled;
     private int turnGrantCount;
 
@@ -241,7 +264,9 @@ public final class RequestQueue {
         this.control = control;
         this.maxWindowSize = maxWindowSize;
         this.priorityQueue = priorityQueue;
-        this.window = new CongestionWindow(maxWindowSize, maxWindowSize, control::getTargetDelayMs);
+        this.distances = scheduler.getOutbox().getPathMonitor().getDistances();
+        this.window =
+                new CongestionWindow(maxWindowSize, maxWindowSize, control::getTargetDelayMs, distances::getDistanceMs);
     }
 
     /** Returns a permit, or null after it has queued or shed {@code call}. */
@@ -299,7 +324,11 @@ public final class RequestQueue {
     }
 
     private Share getShare(String customer) {
-        if (customerCount == 0 && scheduler.getMonotonicMs() - lastProgressMs > IDLE_TIMEOUT_MS) {
+        long nowMs = scheduler.getMonotonicMs();
+        if (waitingShares.isEmpty() && nowMs - Math.max(lastWaitMs, window.getLastDecreaseMs()) > IDLE_TIMEOUT_MS) {
+            window.resetSize();
+        }
+        if (customerCount == 0 && nowMs - lastProgressMs > IDLE_TIMEOUT_MS) {
             window.resetSize();
             sharesByCustomer.clear();
             probeQueue = null;
@@ -317,7 +346,7 @@ public final class RequestQueue {
         long nowMs = scheduler.getMonotonicMs();
         return nowMs < share.sheddingEndMs
                 && nowMs - share.sheddingStartMs >= MAX_WAIT_MS
-                && share.getWaitingCallWeight() >= FLOOD_WINDOW_COUNT * window.getSize();
+                && share.getWaitingCallWeight() >= FLOOD_WINDOW_COUNT * window.getSize(nowMs);
     }
 
     private static boolean shedIfSuspended(Share share, PendingCall<?> call) {
@@ -341,12 +370,13 @@ public final class RequestQueue {
         if (share.ownActiveCount == 0 || (control.isBelowMinConcurrency() && activeCount < maxWindowSize)) {
             return true;
         }
-        boolean stalled = share.ownActiveCount >= MIN_STALLED_COUNT
-                && scheduler.getMonotonicMs() - lastProgressMs > window.getTargetMs();
+        long nowMs = scheduler.getMonotonicMs();
+        double windowSize = window.getSize(nowMs);
+        boolean stalled = share.ownActiveCount >= MIN_STALLED_COUNT && nowMs - lastProgressMs > window.getTargetMs();
         return !stalled
-                && (share.countWaiters() < window.getSize() || !window.isPaused(control.getLocalTimeMs()))
+                && (share.countWaiters() < windowSize || !window.isPaused(control.getLocalTimeMs()))
                 && (priorityQueue == null || priorityQueue.waitingShares.isEmpty())
-                && (activeCount < window.getSize() || share.ownActiveCount < window.getSize() / customerCount);
+                && (activeCount < windowSize || share.ownActiveCount < windowSize / customerCount);
     }
 
     private void scheduleDrain() {
@@ -358,6 +388,7 @@ public final class RequestQueue {
 
     private void startWaitingRequests() {
         drainScheduled = false;
+        lastWaitMs = scheduler.getMonotonicMs();
         for (Share share = findNextShare(); share != null && canStart(share); share = findNextShare()) {
             if (turnGrantCount++ == MAX_GRANTS_PER_TURN) {
                 turnGrantCount = 0;

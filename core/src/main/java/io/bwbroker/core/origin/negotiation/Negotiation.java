@@ -281,6 +281,7 @@ public abstract class Negotiation extends Operation {
                                 .addAllDisruptions(listReplacedDisruptions())
                                 .build());
         negotiations.attempts.registerAttempt(local, this);
+        permit.recordSend(route.domains());
         return addReplacedAttempts(local);
     }
 

@@ -139,6 +139,7 @@ public final class Release extends Operation {
     private void sendSignal(LocalAttempt local, Reservation reservation, RequestQueue.Permit permit) {
         signal = new ReleaseSignal(local, reservation, permit);
         releases.attempts.registerAttempt(local, this);
+        permit.recordSend(local.attempt().getDomainsList());
         releases.scheduler.getOutbox().add(signal);
     }
 

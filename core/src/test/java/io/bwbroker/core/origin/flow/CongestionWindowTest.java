@@ -10,18 +10,19 @@ class CongestionWindowTest {
     private static final int MAX_SIZE = 64;
     private static final int PACING_DELAY_MS = 30;
 
-    private final CongestionWindow window = new CongestionWindow(MAX_SIZE, MAX_SIZE, () -> 50 + 3 * PACING_DELAY_MS);
+    private final CongestionWindow window =
+            new CongestionWindow(MAX_SIZE, MAX_SIZE, () -> 50 + 3 * PACING_DELAY_MS, _ -> 0);
 
     @Example
     void pacingOfEveryDomainDoesNotShrinkTheWindow() {
         recordReleases(DOMAINS.size() * PACING_DELAY_MS);
-        assertThat(window.getSize()).isEqualTo(MAX_SIZE);
+        assertThat(window.getSize(1_000)).isEqualTo(MAX_SIZE);
     }
 
     @Example
     void queueingOfReleasesShrinksTheWindow() {
         recordReleases(3 * DOMAINS.size() * PACING_DELAY_MS);
-        assertThat(window.getSize()).isEqualTo(1);
+        assertThat(window.getSize(1_000)).isEqualTo(1);
     }
 
     /** The first release crosses an idle machine. */
