@@ -122,7 +122,7 @@ final class Node {
         diskMonitor = new DiskMonitor(
                 ReplicaDirectory.listGrowingDirectories(config.dataDir()),
                 storage.store(),
-                new NodeSettings(properties).readLong("diskReserveBytes", DiskMonitor.DEFAULT_RESERVE_BYTES));
+                new NodeSettings(properties).readLong("diskReserveBytes", 0));
         diskMonitor.start(level -> executeOnStateThread(() -> replica.setLocalDiskSpace(level)));
         environment.setReplica(replica);
         peers.setNeighbourListener(broker);

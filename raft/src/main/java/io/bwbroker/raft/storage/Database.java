@@ -264,14 +264,12 @@ final class Database implements AutoCloseable {
         });
     }
 
-    /** A universal compaction may rewrite all rows, beside one merge of blocks. What a running one has written already is subtracted. */
+    /** A universal compaction may rewrite all rows, beside one merge of blocks. The files that are not live yet, or no longer, are part of that. */
     long estimateCompactionBytes() {
         return callNative(() -> {
             long rowBytes = rocks.getLongProperty(families.getFirst(), LIVE_BYTES_PROPERTY);
             long blockBytes = rocks.getLongProperty(families.getLast(), LIVE_BYTES_PROPERTY);
-            long outputBytes = rocks.getLongProperty("rocksdb.num-running-compactions") == 0
-                    ? 0
-                    : Math.max(0, sumTableFileBytes() - rowBytes - blockBytes);
+            long outputBytes = Math.max(0, sumTableFileBytes() - rowBytes - blockBytes);
             long maxMergeBytes = TARGET_MERGED_FILE_BYTES + MAX_MERGED_FILE_COUNT * RocksOptions.MEMTABLE_BYTES;
             return Math.max(0, rowBytes + Math.min(blockBytes, maxMergeBytes) - outputBytes);
         });

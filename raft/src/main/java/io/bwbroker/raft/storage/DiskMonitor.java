@@ -1,7 +1,6 @@
 package io.bwbroker.raft.storage;
 
 import io.bwbroker.core.api.DiskSpace;
-import java.io.File;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -15,10 +14,10 @@ import org.slf4j.LoggerFactory;
 
 /** Measures the free space of a node's disk on a thread of its own. See journal/decisions/disk-reserve.md. */
 public final class DiskMonitor implements AutoCloseable {
-    public static final long DEFAULT_RESERVE_BYTES = 1L << 30;
-
     private static final Logger LOGGER = LoggerFactory.getLogger(DiskMonitor.class);
-    /** The reserve is at most this fraction of a volume. */
+    private static final long DEFAULT_RESERVE_BYTES = 1L << 30;
+    private static final long MAX_RESERVE_BYTES = 1L << 60;
+    /** The default reserve is at most this fraction of a volume. */
     private static final int MAX_RESERVE_DIVISOR = 4;
     /** The level returns to {@code SUFFICIENT} only with this fraction of the reserve beyond it, so that it does not oscillate. */
     private static final int HYSTERESIS_DIVISOR = 8;
@@ -32,23 +31,26 @@ public final class DiskMonitor implements AutoCloseable {
 
     private final Supplier<List<Volume>> volumeReader;
     private final LongSupplier compactionBytes;
-    private final long maxReserveBytes;
+    /** 0 selects the default. */
+    private final long configuredReserveBytes;
+
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("disk-monitor").daemon().factory(), (_, _) -> {});
     private volatile DiskUsage usage = DiskUsage.UNMEASURED;
 
     /** {@code directories} may be on different volumes, of which the fullest counts. */
-    public DiskMonitor(List<Path> directories, ReplicaStore store, long maxReserveBytes) {
-        this(() -> readVolumes(directories), store::estimateCompactionBytes, maxReserveBytes);
+    public DiskMonitor(List<Path> directories, ReplicaStore store, long configuredReserveBytes) {
+        this(() -> readVolumes(directories), store::estimateCompactionBytes, configuredReserveBytes);
     }
 
-    DiskMonitor(Supplier<List<Volume>> volumeReader, LongSupplier compactionBytes, long maxReserveBytes) {
-        if (maxReserveBytes < 0) {
-            throw new IllegalArgumentException("bwbroker.diskReserveBytes=" + maxReserveBytes + " is negative");
+    DiskMonitor(Supplier<List<Volume>> volumeReader, LongSupplier compactionBytes, long configuredReserveBytes) {
+        if (configuredReserveBytes < 0 || configuredReserveBytes > MAX_RESERVE_BYTES) {
+            throw new IllegalArgumentException("bwbroker.diskReserveBytes=" + configuredReserveBytes
+                    + " is outside [0, " + MAX_RESERVE_BYTES + "]");
         }
         this.volumeReader = volumeReader;
         this.compactionBytes = compactionBytes;
-        this.maxReserveBytes = maxReserveBytes;
+        this.configuredReserveBytes = configuredReserveBytes;
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 
@@ -90,7 +92,9 @@ public final class DiskMonitor implements AutoCloseable {
     }
 
     private DiskUsage evaluateVolume(Volume volume, long temporaryBytes) {
-        long reserveBytes = Math.min(maxReserveBytes, volume.totalBytes() / MAX_RESERVE_DIVISOR);
+        long reserveBytes = configuredReserveBytes > 0
+                ? configuredReserveBytes
+                : Math.min(DEFAULT_RESERVE_BYTES, volume.totalBytes() / MAX_RESERVE_DIVISOR);
         long hysteresisBytes = usage.level() == DiskSpace.SUFFICIENT ? 0 : reserveBytes / HYSTERESIS_DIVISOR;
         long availableBytes = volume.freeBytes() - temporaryBytes;
         DiskSpace level = availableBytes >= reserveBytes + hysteresisBytes
@@ -102,7 +106,7 @@ public final class DiskMonitor implements AutoCloseable {
     private static List<Volume> readVolumes(List<Path> directories) {
         return directories.stream()
                 .map(Path::toFile)
-                .map((File directory) -> new Volume(directory.getUsableSpace(), directory.getTotalSpace()))
+                .map(directory -> new Volume(directory.getUsableSpace(), directory.getTotalSpace()))
                 .toList();
     }
 

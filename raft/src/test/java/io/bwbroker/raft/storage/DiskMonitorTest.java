@@ -14,8 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class DiskMonitorTest {
     private volatile List<Volume> volumes = List.of();
-    private long compactionBytes;
-    private final DiskMonitor monitor = new DiskMonitor(() -> volumes, () -> compactionBytes, 800);
+    private final DiskMonitor monitor = new DiskMonitor(() -> volumes, () -> 0, 800);
 
     @Test
     void levelReturnsOnlyBeyondTheReserve() {
@@ -31,10 +30,13 @@ class DiskMonitorTest {
     }
 
     @Test
-    void reserveIsAQuarterOfASmallVolumePlusTheSpaceForCompactions() {
-        compactionBytes = 100;
+    void defaultReserveIsAtMostAQuarterOfTheVolumePlusTheSpaceForCompactions() {
+        DiskMonitor defaultMonitor = new DiskMonitor(() -> volumes, () -> 100, 0);
 
-        assertThat(measure(349, 1_000)).isEqualTo(new DiskUsage(349, 350, DiskSpace.LOW));
+        volumes = List.of(new Volume(349, 1_000));
+        assertThat(defaultMonitor.measureUsage()).isEqualTo(new DiskUsage(349, 350, DiskSpace.LOW));
+        volumes = List.of(new Volume(349, 1L << 40));
+        assertThat(defaultMonitor.measureUsage().reserveBytes()).isEqualTo((1L << 30) + 100);
     }
 
     @Test
@@ -60,7 +62,7 @@ class DiskMonitorTest {
     @Test
     void rejectsANegativeReserve() {
         assertThatThrownBy(() -> new DiskMonitor(List::of, () -> 0, -1))
-                .hasMessage("bwbroker.diskReserveBytes=-1 is negative");
+                .hasMessageStartingWith("bwbroker.diskReserveBytes=-1 is outside [0, ");
     }
 
     private DiskUsage measure(long freeBytes, long totalBytes) {
