@@ -50,6 +50,12 @@ public final class BackupWriter implements ChunkSource {
         return true;
     }
 
+    /** Unlike a listing, a backup cannot continue from another snapshot. */
+    @Override
+    public boolean hasTotalTimeout() {
+        return false;
+    }
+
     private static void writeLine(JsonGenerator json, Json.Content fields) throws IOException {
         json.writeStartObject();
         fields.writeTo(json);

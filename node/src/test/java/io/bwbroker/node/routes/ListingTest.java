@@ -21,8 +21,10 @@ import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Reservation;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -267,6 +269,30 @@ class ListingTest extends ThreadingFixture {
     }
 
     @Test
+    void backupHasNoTotalTimeout() throws Exception {
+        listingTimeoutMs = -1;
+        startWithCharges(0);
+        try (InputStream body = openListing(HTTP_2, 1, "backup")) {
+            // The header and the checksum are lines too.
+            assertThat(new BufferedReader(new InputStreamReader(body, StandardCharsets.UTF_8))
+                            .lines()
+                            .count())
+                    .isEqualTo(TestStore.CHUNK_COUNT + 2);
+        }
+    }
+
+    @Test
+    void dropsReaderThatStopsInBackup() throws Exception {
+        requestTimeoutMs = 2_000;
+        writeTimeoutMs = 500;
+        startWithCharges(0);
+        try (InputStream body = openListing(HTTP_2, 0, "backup")) {
+            waitUntil(() -> store.openSnapshotCount.get() == 0);
+            assertThatThrownBy(body::readAllBytes).isInstanceOf(IOException.class);
+        }
+    }
+
+    @Test
     void finishesListingFromItsSnapshotAcrossChangeOfLeader() throws Exception {
         startWithCharges(LARGE_ROW_COUNT);
         try (InputStream body = openCharges(HTTP_1_1, 1)) {
@@ -280,10 +306,14 @@ class ListingTest extends ThreadingFixture {
     }
 
     private InputStream openCharges(HttpClient.Version version, int nodeIndex) throws Exception {
+        return openListing(version, nodeIndex, "charges");
+    }
+
+    private InputStream openListing(HttpClient.Version version, int nodeIndex, String name) throws Exception {
         ApiClient client = domain.createClient(nodeIndex, version, OPERATOR_TOKEN);
         return client.http()
                 .send(
-                        client.createRequest("GET", "/v1/domain/charges", "").build(),
+                        client.createRequest("GET", "/v1/domain/" + name, "").build(),
                         HttpResponse.BodyHandlers.ofInputStream())
                 .body();
     }

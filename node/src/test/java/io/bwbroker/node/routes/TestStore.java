@@ -14,6 +14,9 @@ import java.util.function.Predicate;
 
 /** A store on the heap that counts its snapshots and the rows read from them, and can fail a read. */
 final class TestStore extends MemoryStore implements ReplicaStore {
+    /** The raw content of a snapshot is this many chunks of zeros, which is more than the buffers of a connection hold. */
+    static final int CHUNK_COUNT = 640;
+
     final AtomicInteger openSnapshotCount = new AtomicInteger();
     final AtomicLong scannedRowCount = new AtomicLong();
     volatile long failingRowNumber = Long.MAX_VALUE;
@@ -63,12 +66,15 @@ final class TestStore extends MemoryStore implements ReplicaStore {
 
         @Override
         public LogPosition getPosition() {
-            throw new UnsupportedOperationException();
+            return LogPosition.START;
         }
 
         @Override
         public Chunk readChunk(ByteString fromKey, int maxBytes) {
-            throw new UnsupportedOperationException();
+            int index = fromKey.isEmpty() ? 0 : Integer.parseInt(fromKey.toStringUtf8());
+            return new Chunk(
+                    ByteString.copyFrom(new byte[maxBytes]),
+                    index + 1 < CHUNK_COUNT ? ByteString.copyFromUtf8(Integer.toString(index + 1)) : null);
         }
 
         @Override

@@ -9,6 +9,11 @@ public interface ChunkSource {
     /** Writes until {@code isChunkFull} or the end of the response, and returns whether a further call is needed. */
     boolean writeChunk(JsonGenerator json, BooleanSupplier isChunkFull) throws IOException;
 
+    /** Returns whether the whole response has a timeout. Each chunk always has one, so a stalled reader is dropped anyway. */
+    default boolean hasTotalTimeout() {
+        return true;
+    }
+
     /** Is called once, before the first chunk, with the request's {@code Accept} header or the empty string. */
     default CharSequence selectContentType(String accept, CharSequence defaultType) {
         return defaultType;

@@ -151,7 +151,8 @@ public final class Listings {
             if (streaming && exchange.isClosed()) {
                 return;
             }
-            if (TimeUnit.NANOSECONDS.toMillis(call.getElapsedNanos()) > limits.listingTimeoutMs()) {
+            if (source.hasTotalTimeout()
+                    && TimeUnit.NANOSECONDS.toMillis(call.getElapsedNanos()) > limits.listingTimeoutMs()) {
                 call.respond(Response.createProblem(503, "the listing took over " + limits.listingTimeoutMs() + " ms"));
                 return;
             }

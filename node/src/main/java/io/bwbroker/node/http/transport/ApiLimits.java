@@ -10,7 +10,7 @@ import io.bwbroker.node.network.DescriptorBudget;
  * @param writeTimeoutMs for a client to accept a response, or one chunk of a listing
  * @param idleTimeoutMs for a connection without a request
  * @param leaderTimeoutMs for a call that waits for a reachable leader
- * @param listingTimeoutMs for a whole listing, which pins a store snapshot
+ * @param listingTimeoutMs for a whole listing other than a backup, since it pins a store snapshot
  * @param maxBufferedBytes of requests and unsent responses, over all authenticated connections; the others
  *     share an eighth of that
  * @param maxCallCount of unanswered calls, where each KiB of a request counts as a further call; one
