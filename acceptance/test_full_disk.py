@@ -11,7 +11,8 @@ REQUEST = {"source": "site-a", "destination": "site-b", "mbps": 1, "duration_s":
 
 def restart_node(node: Node, reserve_bytes: int) -> None:
     node.kill_process()
-    node.start_process([node.launch_command[0], f"-Dbwbroker.diskReserveBytes={reserve_bytes}", *node.launch_command[1:]])
+    executable, *arguments = node.launch_command
+    node.start_process([executable, f"-Dbwbroker.diskReserveBytes={reserve_bytes}", *arguments])
     node.wait_for_pid_file()
 
 

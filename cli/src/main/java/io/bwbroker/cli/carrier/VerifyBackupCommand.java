@@ -10,7 +10,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "verify-backup", description = "Checks a backup's checksums and records, and loads it as a node would.")
+@Command(name = "verify-backup", description = "Checks a backup's checksums and records, and loads its state.")
 final class VerifyBackupCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE", description = "The output of `carrier backup`.")
     private Path file = Path.of("");

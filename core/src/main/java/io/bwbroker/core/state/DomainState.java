@@ -44,10 +44,19 @@ public final class DomainState {
 
     /** Loads the state from {@code store}. {@code configListener} receives each durable configuration. */
     public DomainState(String domainId, KeyValueStore store, Consumer<DomainConfig> configListener) {
+        this(domainId, store, configListener, new LinkTable());
+    }
+
+    /** For a tool that only applies durable entries. Its memory does not grow with the reservations, and its calendars and live counts are empty. */
+    public static DomainState loadWithoutCalendars(String domainId, KeyValueStore store) {
+        return new DomainState(domainId, store, _ -> {}, new LinkTable(/* hasCalendars= */ false));
+    }
+
+    private DomainState(String domainId, KeyValueStore store, Consumer<DomainConfig> configListener, LinkTable links) {
         this.domainId = domainId;
         StateHeader storedHeader = store.get(Table.HEADER.getFirstKey(), StateHeader.parser());
         this.ledger = new Ledger(store, Objects.requireNonNullElse(storedHeader, StateHeader.getDefaultInstance()));
-        this.loads = new LoadTable(ledger);
+        this.loads = new LoadTable(ledger, links);
         this.openReservations = new OpenReservations(store);
         this.recentAttemptRecords = new RecentAttemptRecords(store);
         this.applier = new RecordApplier(

@@ -27,6 +27,21 @@ public final class LinkTable {
     private DomainConfig appliedConfig = DomainConfig.getDefaultInstance();
     private List<BlockedLink> blockedLinks = List.of();
 
+    private final boolean hasCalendars;
+
+    public LinkTable() {
+        this(true);
+    }
+
+    /** Without {@code hasCalendars}, the table keeps no load and checks no capacity. */
+    LinkTable(boolean hasCalendars) {
+        this.hasCalendars = hasCalendars;
+    }
+
+    boolean hasCalendars() {
+        return hasCalendars;
+    }
+
     /** Makes the links and their capacities those of {@code config}. */
     void setCapacities(DomainConfig config) {
         DomainConfig previous = appliedConfig;
@@ -95,7 +110,7 @@ public final class LinkTable {
     /** Enforces the first promise: committed plus held load never exceeds a capacity. Call it before the shared load is subtracted. */
     void checkFreeCapacity(LoggedHold hold) {
         Load load = hold.getLoad();
-        for (int i = 0; i < load.links().size(); i++) {
+        for (int i = 0; hasCalendars && i < load.links().size(); i++) {
             String linkId = load.links().get(i);
             LinkCalendar calendar = getCalendar(linkId);
             if (!calendar.hasFreeCapacity(load.startS(), load.endS(), load.mbps())
@@ -118,7 +133,7 @@ public final class LinkTable {
 
     /** Each sign is 1 to add {@code load} to that calendar, -1 to remove it, or 0. */
     void addLoad(Load load, int totalSign, int committedSign) {
-        for (int i = 0; i < load.links().size(); i++) {
+        for (int i = 0; hasCalendars && i < load.links().size(); i++) {
             LinkCalendar calendar = getCalendar(load.links().get(i));
             calendar.getTotal().add(load.startS(), load.endS(), totalSign * load.mbps());
             calendar.getCommitted().add(load.startS(), load.endS(), committedSign * load.mbps());

@@ -1,6 +1,7 @@
 package io.bwbroker.core.state;
 
 import io.bwbroker.core.model.codec.Load;
+import io.bwbroker.core.model.ledger.LoadIndex;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -8,7 +9,7 @@ import org.agrona.collections.Long2LongCounterMap;
 
 /** Counts the holds and allocations that occupy the calendars, in all and for each payer. */
 public final class LiveCounts {
-    private static final long SECONDS_PER_DAY = 86_400;
+    private static final long SECONDS_PER_DAY = LoadIndex.COUNT_INTERVAL_S;
 
     private static final class PayerCounts {
         final Long2LongCounterMap countsByEndDay = new Long2LongCounterMap(/* initialValue= */ 0);
@@ -29,14 +30,14 @@ public final class LiveCounts {
         return counts == null ? 0 : counts.count;
     }
 
-    /** {@code sign} is 1 to count {@code load}, -1 to stop counting it, or 0. */
-    void add(Load load, int sign) {
-        long endDay = load.endS() / SECONDS_PER_DAY;
-        if (sign != 0 && endDay > prunedDay) {
-            PayerCounts counts = countsByPayer.computeIfAbsent(load.payerKey(), _ -> new PayerCounts());
-            counts.countsByEndDay.addAndGet(endDay, sign);
-            counts.count += sign;
-            totalCount += sign;
+    /** {@code count} is negative to stop counting earlier ones. */
+    void add(String payerKey, long endS, int count) {
+        long endDay = endS / SECONDS_PER_DAY;
+        if (count != 0 && endDay > prunedDay) {
+            PayerCounts counts = countsByPayer.computeIfAbsent(payerKey, _ -> new PayerCounts());
+            counts.countsByEndDay.addAndGet(endDay, count);
+            counts.count += count;
+            totalCount += count;
         }
     }
 

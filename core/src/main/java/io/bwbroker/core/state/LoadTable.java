@@ -1,11 +1,12 @@
 package io.bwbroker.core.state;
 
+import io.bwbroker.core.model.calendar.Calendar;
 import io.bwbroker.core.model.codec.Load;
 import io.bwbroker.core.model.codec.LoggedHold;
-import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.Ledger;
 import io.bwbroker.core.model.ledger.LedgerChange;
-import io.bwbroker.proto.Allocation;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +41,9 @@ final class LoadTable {
         }
     }
 
-    final LinkTable links = new LinkTable();
+    final LinkTable links;
     final HoldTable holds = new HoldTable();
-    final OverlapTable overlaps = new OverlapTable(links);
+    final OverlapTable overlaps;
     private final Ledger ledger;
     private LiveCounts liveCounts = new LiveCounts();
     /** The horizon of the calendars. It follows that of the header when its record is durable. */
@@ -50,8 +51,10 @@ final class LoadTable {
     /** The rollback actions of the records that this node has applied as the leader and that are not durable. */
     private Supplier<Stream<Runnable>> pendingActions = Stream::empty;
 
-    LoadTable(Ledger ledger) {
+    LoadTable(Ledger ledger, LinkTable links) {
         this.ledger = ledger;
+        this.links = links;
+        overlaps = new OverlapTable(links);
     }
 
     LiveCounts getLiveCounts() {
@@ -70,9 +73,9 @@ final class LoadTable {
     void load(long horizonS) {
         ledger.readHistory(history -> {
             overlaps.load(history.view());
-            loadCalendars(history, horizonS);
             history.listLoggedHolds().forEach(holds::add);
         });
+        loadCalendars(horizonS);
     }
 
     void placeHold(LoggedHold logged, Transaction transaction) {
@@ -96,8 +99,8 @@ final class LoadTable {
     }
 
     /** Makes {@code IMPORT} or {@code RELEASE}, which involve no hold. */
-    void changeAllocation(Allocation allocation, Transition transition, Transaction transaction) {
-        applyTransition(Load.fromAllocation(allocation), null, transition, transaction);
+    void changeAllocation(Load load, Transition transition, Transaction transaction) {
+        applyTransition(load, null, transition, transaction);
     }
 
     private void applyTransition(Load load, @Nullable LoggedHold hold, Transition transition, Transaction transaction) {
@@ -105,10 +108,10 @@ final class LoadTable {
         transaction.onRollback(new Reversal(this, load, hold, transition));
     }
 
-    /** A horizon moves back after wrong clocks. The store keeps every allocation, so the calendars are loaded again. */
+    /** A horizon moves back after wrong clocks. The store keeps the past, so the calendars are loaded again. */
     void moveHorizon(long horizonS) {
         if (horizonS < prunedUntilS) {
-            ledger.readHistory(history -> loadCalendars(history, horizonS));
+            loadCalendars(horizonS);
         } else {
             pruneCalendars(horizonS);
         }
@@ -120,16 +123,22 @@ final class LoadTable {
         liveCounts.prune(horizonS);
     }
 
-    private void loadCalendars(History history, long horizonS) {
+    private void loadCalendars(long horizonS) {
+        if (!links.hasCalendars()) {
+            return;
+        }
         links.clearLoads();
         liveCounts = new LiveCounts();
         pruneCalendars(horizonS);
 
-        history.scanLoads(horizonS, load -> {
-            addLoad(load, 1, 1);
-            return true;
-        });
-        history.listLoggedHolds().forEach(hold -> addLoad(hold.getLoad(), 1, 0));
+        Map<String, Calendar.Builder> buildersByLink = new HashMap<>();
+        ledger.readLoadChanges(
+                horizonS,
+                series -> series.getIsPayer()
+                        ? (endS, count) -> liveCounts.add(series.getName(), endS, Math.toIntExact(count))
+                        : buildersByLink.computeIfAbsent(series.getName(), _ -> new Calendar.Builder())::appendChange);
+        buildersByLink.forEach((linkId, builder) -> links.getCalendar(linkId).setLoad(builder, horizonS));
+        ledger.readHistory(history -> history.listLoggedHolds().forEach(hold -> addLoad(hold.getLoad(), 1, 0)));
         overlaps.subtractLoads();
         pendingActions.get().forEach(action -> {
             if (action instanceof Reversal(var _, Load load, var _, Transition transition)) {
@@ -150,6 +159,6 @@ final class LoadTable {
 
     private void addLoad(Load load, int totalSign, int committedSign) {
         links.addLoad(load, totalSign, committedSign);
-        liveCounts.add(load, totalSign);
+        liveCounts.add(load.payerKey(), load.endS(), totalSign);
     }
 }

@@ -5,6 +5,7 @@ import com.google.protobuf.BytesValue;
 import io.bwbroker.core.model.codec.EncodedAttemptRecord;
 import io.bwbroker.core.model.codec.EncodedMessage;
 import io.bwbroker.core.model.codec.EncodedRelease;
+import io.bwbroker.core.model.codec.Load;
 import io.bwbroker.core.model.codec.LoggedCommit;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.codec.LoggedRecord;
@@ -248,7 +249,7 @@ record RecordApplier(
             } else {
                 ledger.appendDecision(hold.getDecision(), transaction);
             }
-            loads.changeAllocation(hold.getAllocation(), Transition.IMPORT, transaction);
+            loads.changeAllocation(logged.getLoad(), Transition.IMPORT, transaction);
             ledger.appendCommit(
                     logged, LoggedCommit.fromMessage(importRecord.getCommit()).getRecord(), transaction);
         }
@@ -316,8 +317,8 @@ record RecordApplier(
     }
 
     private void freeAllocation(EncodedAttemptRecord freed, Transaction transaction) {
-        Allocation allocation = (Allocation) EncodedMessage.decode(freed.getAllocation());
-        loads.changeAllocation(allocation, Transition.RELEASE, transaction);
+        Load load = Load.fromAllocation((Allocation) EncodedMessage.decode(freed.getAllocation()));
+        loads.changeAllocation(load, Transition.RELEASE, transaction);
         if (header.getDelayedHoldSeq() == freed.getHoldSeq()) {
             header.clearDelayedHoldSeq();
         } else {
@@ -326,7 +327,7 @@ record RecordApplier(
                     header,
                     transaction);
         }
-        transaction.addLedgerChange(new LedgerChange.Freed(freed.getHoldSeq(), allocation.getEndS()));
+        transaction.addLedgerChange(new LedgerChange.Freed(freed.getHoldSeq(), load));
     }
 
     private void applyDelayedEvent(DelayedEvent event, Transaction transaction) {

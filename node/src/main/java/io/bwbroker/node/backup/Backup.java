@@ -37,7 +37,7 @@ public final class Backup implements AutoCloseable {
     }
 
     /**
-     * Checks the checksums, loads the state as a node does at start-up, and checks that no record is missing.
+     * Checks the checksums, loads the state, and checks that no record is missing.
      *
      * @throws IOException that names {@code file} and the cause, if it is unreadable or invalid
      */
@@ -50,7 +50,7 @@ public final class Backup implements AutoCloseable {
             BackupHeader header = BackupReader.readChunks(
                     file, chunk -> storeImport.addChunk(chunk).join());
             storeImport.install(LogPosition.START).join();
-            DomainState state = new DomainState(header.domain(), scratch.getStore(), _ -> {});
+            DomainState state = DomainState.loadWithoutCalendars(header.domain(), scratch.getStore());
             Preconditions.checkState(state.isBootstrapped(), "it has no configuration");
             ConfigValidator.validate(header.domain(), state.getConfig().getMessage());
             checkRecordCounts(scratch.getStore(), state.getHeader());

@@ -47,7 +47,7 @@ public final class OfflineBackup {
                     dataDirectory);
             ReplicaStore store = scratch.getStore();
             Backup.copyStore(replica.getStore(), store, replica.getStore().getAppliedPosition());
-            DomainState state = new DomainState(domainId, store, _ -> {});
+            DomainState state = DomainState.loadWithoutCalendars(domainId, store);
             long committedOffset = replica.readCommittedOffset(Lists.transform(nodes, NodeConfig::resolveProgressFile));
             replica.replayLog(store, committedOffset, state::applyDurableEntry);
             // A single node commits whatever it has written. Without a neighbour, no copy of another outcome survives.

@@ -49,6 +49,8 @@ final class EntryApplier {
     void restoreState() {
         position = store.getAppliedPosition();
         restorer.run();
+        // It may have added indexes to a store of an earlier format.
+        store.markApplied(position);
     }
 
     LogPosition getPosition() {

@@ -270,14 +270,13 @@ class LedgerModelTest {
         List<Hold> source = action < 17 ? holds : liveHolds;
         Hold hold = source.remove(random.nextInt(source.size()));
         long seq = hold.getDecision().getSeq();
-        long endS = hold.getAllocation().getEndS();
         if (action < 16) {
             commitHold(ledger, hold);
         } else if (action == 16) {
             ledger.applyChange(new LedgerChange.Aborted(seq));
         } else {
             recordEvent(Event.Type.FREED, hold);
-            ledger.applyChange(new LedgerChange.Freed(seq, endS));
+            ledger.applyChange(new LedgerChange.Freed(seq, Load.fromAllocation(hold.getAllocation())));
             ledger.applyChange(new LedgerChange.Published(
                     "",
                     eventSeq,

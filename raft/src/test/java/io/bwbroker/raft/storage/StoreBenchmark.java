@@ -18,19 +18,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 
-/** Applies the setups of a transit domain and measures the store, on Linux (docs/internals/testing.md). The argument is the setup count. */
+/** Applies the setups of a transit domain and measures the store, on Linux (docs/internals/testing.md). The arguments are the setup count and, optionally, the seconds over which their starts spread. */
 public final class StoreBenchmark {
     private static final int REQUESTS_PER_ENTRY = 50;
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     private final TestStateThread stateThread = new TestStateThread();
-    private final TransitLog log = new TransitLog();
+    private final TransitLog log;
     private final Random random = new Random(1);
     private long phaseStartNanos = System.nanoTime();
 
+    private StoreBenchmark(int spreadS) {
+        log = new TransitLog(spreadS);
+    }
+
     public static void main(String[] arguments) throws IOException {
         try (TestDirectory directory = TestDirectory.create()) {
-            new StoreBenchmark().run(directory.path(), Integer.parseInt(arguments[0]));
+            new StoreBenchmark(arguments.length > 1 ? Integer.parseInt(arguments[1]) : 0)
+                    .run(directory.path(), Integer.parseInt(arguments[0]));
         }
     }
 

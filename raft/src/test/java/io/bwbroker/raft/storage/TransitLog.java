@@ -25,15 +25,21 @@ import java.util.Random;
 /** Generates the log of the third of five domains on the paths of 30 origins. Each entry commits the holds of the one before. */
 final class TransitLog {
     static final String DOMAIN_ID = "a";
+    static final long START_S = 1_800_000_000;
 
     private static final int ORIGIN_COUNT = 30;
     private static final String NEIGHBOUR_IDS = "bcdefghi";
-    private static final long START_S = 1_800_000_000;
 
     private final Random random = new Random(1);
     private final long[] sequencesByOrigin = new long[ORIGIN_COUNT];
+    private final int spreadS;
     private long holdCount;
     private long commitCount;
+
+    /** Each start is delayed by a random time of up to {@code spreadS}. */
+    TransitLog(int spreadS) {
+        this.spreadS = spreadS;
+    }
 
     static byte[] createBootstrapEntry() {
         Directory directory = SampleConfigs.createDirectory(
@@ -71,7 +77,7 @@ final class TransitLog {
         String origin = "d" + (10 + originIndex);
         String upstream = String.valueOf(NEIGHBOUR_IDS.charAt(originIndex % 4));
         String downstream = String.valueOf(NEIGHBOUR_IDS.charAt(4 + random.nextInt(4)));
-        long startS = START_S + ++holdCount / 3000;
+        long startS = START_S + ++holdCount / 3000 + random.nextInt(spreadS + 1);
         Attempt attempt = Attempt.newBuilder()
                 .setTerm(1)
                 .setSequence(++sequencesByOrigin[originIndex])

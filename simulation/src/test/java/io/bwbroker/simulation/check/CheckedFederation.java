@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
+import io.bwbroker.simulation.federation.CalendarChecker;
 import io.bwbroker.simulation.federation.Conditions;
 import io.bwbroker.simulation.federation.Federation;
 import io.bwbroker.simulation.federation.ReplicationGroup;
@@ -215,6 +216,7 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
             federation.getScheduler().runUntil(() -> findDifference(domain) == null, REPLICATION_TIMEOUT_MS);
             String difference = findDifference(domain);
             verify(difference == null, "%s", difference);
+            CalendarChecker.checkStore(domain.getLeader());
         }
     }
 

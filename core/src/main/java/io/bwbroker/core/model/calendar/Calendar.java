@@ -1,6 +1,8 @@
 package io.bwbroker.core.model.calendar;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**
@@ -10,6 +12,23 @@ import java.util.OptionalLong;
 public final class Calendar {
     private static final int MAX_BUFFERED_COUNT = 1024;
     private static final int VALUES_PER_ADDITION = 3;
+
+    /** Collects all changes after a horizon in linear time. The load ends at 0, so they also determine the load at the horizon. */
+    public static final class Builder {
+        private final List<ChangeTree> leaves = new ArrayList<>(List.of(new ChangeTree(true)));
+
+        /** {@code timeS} is later than that of every earlier call, and {@code change} is not 0. */
+        public void appendChange(long timeS, long change) {
+            if (leaves.getLast().isFilled()) {
+                leaves.add(new ChangeTree(true));
+            }
+            leaves.getLast().appendChange(timeS, change);
+        }
+
+        ChangeTree buildTree() {
+            return ChangeTree.joinNodes(leaves);
+        }
+    }
 
     private ChangeTree tree = new ChangeTree(true);
     private long horizonS = Long.MIN_VALUE;
@@ -74,6 +93,16 @@ public final class Calendar {
         loadAtHorizon = 0;
         bufferLength = 0;
         peakBound = 0;
+    }
+
+    /** Replaces all load with a tree of a {@link Builder}. */
+    void setTree(ChangeTree newTree, long newHorizonS) {
+        clear();
+        tree = newTree;
+        horizonS = newHorizonS;
+        tree.updateSums();
+        loadAtHorizon = -tree.sumChanges();
+        peakBound = findPeakInTree(Long.MIN_VALUE, Long.MAX_VALUE);
     }
 
     private void applyBuffer() {

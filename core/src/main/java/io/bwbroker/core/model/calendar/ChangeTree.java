@@ -1,6 +1,8 @@
 package io.bwbroker.core.model.calendar;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**
@@ -38,6 +40,56 @@ final class ChangeTree {
 
     boolean isEmpty() {
         return size == 0;
+    }
+
+    /** Returns whether a node that is being built has all its elements. It keeps space for a few more. */
+    boolean isFilled() {
+        return size == MAX_SIZE - GROWTH;
+    }
+
+    /** Adds the latest change to a leaf that is being built. */
+    void appendChange(long timeS, long change) {
+        if (size == changeTimesS.length) {
+            changeTimesS = Arrays.copyOf(changeTimesS, MAX_SIZE - GROWTH);
+            sums = Arrays.copyOf(sums, changeTimesS.length);
+        }
+        changeTimesS[size] = timeS;
+        sums[size++] = change;
+    }
+
+    /** Returns the root above {@code nodes}, which are of one level and in ascending order. */
+    static ChangeTree joinNodes(List<ChangeTree> nodes) {
+        if (nodes.size() == 1) {
+            return nodes.getFirst();
+        }
+        List<ChangeTree> parents = new ArrayList<>();
+        for (ChangeTree node : nodes) {
+            if (parents.isEmpty() || parents.getLast().isFilled()) {
+                parents.add(new ChangeTree(false));
+            }
+            parents.getLast().insertChild(parents.getLast().size, node);
+        }
+        return joinNodes(parents);
+    }
+
+    /** Call {@link #updateSums} on the result. */
+    ChangeTree copy() {
+        ChangeTree copy = new ChangeTree(leaf);
+        copy.size = size;
+        copy.changeTimesS = changeTimesS.clone();
+        copy.sums = sums.clone();
+        if (!leaf) {
+            copy.peaks = peaks.clone();
+            copy.children = children.clone();
+            for (int index = 0; index < size; index++) {
+                copy.children[index] = children[index].copy();
+            }
+        }
+        return copy;
+    }
+
+    long sumChanges() {
+        return Arrays.stream(sums, 0, size).sum();
     }
 
     /** Adds a change to the tree that has this root, and returns the new root. Call {@link #updateSums} before a query. */

@@ -89,6 +89,13 @@ public final class LinkCalendar {
                 schedule == null ? LongStream.empty() : schedule.listNearestTimesS(timeS));
     }
 
+    /** Replaces the committed and the total load with that of {@code builder}, whose times are after {@code horizonS}. */
+    public void setLoad(Calendar.Builder builder, long horizonS) {
+        ChangeTree tree = builder.buildTree();
+        committed.setTree(tree, horizonS);
+        total.setTree(tree.copy(), horizonS);
+    }
+
     public void prune(long horizonS) {
         committed.prune(horizonS);
         total.prune(horizonS);

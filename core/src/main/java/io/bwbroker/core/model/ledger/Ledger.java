@@ -14,11 +14,14 @@ import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerBlock;
 import io.bwbroker.proto.LedgerCheckpoint;
+import io.bwbroker.proto.LoadSeries;
 import io.bwbroker.proto.StateHeader;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +44,7 @@ public final class Ledger {
     private final Long2LongHashMap holdPositionsBySeq = new Long2LongHashMap(/* missingValue= */ -1);
     private final Runnable checkpointWriter = this::writeCheckpoint;
     private final long firstDecisionSeq;
+    private final LoadIndex loadIndex;
 
     /** The unresolved holds of format versions 1 and 2, which the first change moves into the ledger. */
     private List<Hold> legacyHolds;
@@ -55,6 +59,7 @@ public final class Ledger {
         this.store = store;
         // This scan comes first, because it runs the deferred writes of an earlier ledger of the same store.
         legacyHolds = new History(store).listRows(Table.HOLD, Hold.parser());
+        loadIndex = new LoadIndex(store, header.getChargeCount());
         blocks = new BlockWriter(store);
         closedBlocks = new BlockReader(store);
         buckets = new BucketCache(store);
@@ -97,6 +102,7 @@ public final class Ledger {
             addRow(Index.DECISIONS, "", held.hold().getSeq(), position);
         } else if (change instanceof LedgerChange.Committed commit) {
             appendCommit(commit);
+            loadIndex.addLoad(commit.hold().getLoad(), 1);
         } else if (change instanceof LedgerChange.Published event) {
             addRow(
                     Index.EVENTS,
@@ -110,6 +116,7 @@ public final class Ledger {
         } else if (change instanceof LedgerChange.Aborted aborted) {
             holdPositionsBySeq.remove(aborted.holdSeq());
         } else if (change instanceof LedgerChange.Freed freed) {
+            loadIndex.addLoad(freed.load(), -1);
             store.put(Table.FREED_ALLOCATION.createKey(freed.holdSeq()), Int64Value.of(freed.holdSeq()));
             if (freed.holdSeq() < firstDecisionSeq) {
                 store.delete(StoreKeys.createAllocationKey(freed.endS(), freed.holdSeq()));
@@ -130,6 +137,12 @@ public final class Ledger {
     public void readHistory(Consumer<History> reader) {
         writeCheckpoint();
         store.readInBulk(view -> reader.accept(new History(view)));
+    }
+
+    /** As {@link LoadIndex#readChanges}, with the restrictions of {@link #readHistory}. It first completes the index of an earlier format. */
+    public void readLoadChanges(long horizonS, Function<LoadSeries, LongLongConsumer> consumers) {
+        readHistory(history -> loadIndex.cover(history, horizonS));
+        store.readInBulk(view -> loadIndex.readChanges(view, horizonS, consumers));
     }
 
     /**
@@ -265,6 +278,7 @@ public final class Ledger {
     private void writeCheckpoint() {
         if (changed) {
             changed = false;
+            loadIndex.writeCheckpoint();
             buckets.writeChanges();
             linkIndex.writeChanges();
             writeSummary();

@@ -2,6 +2,7 @@ package io.bwbroker.core.model.ledger;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.bwbroker.core.model.codec.Load;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.proto.Event;
 
@@ -24,7 +25,11 @@ public sealed interface LedgerChange {
     record Committed(LoggedHold hold, ByteString commitRecord, long chargeSeq, long eventSeq, long timeMs)
             implements LedgerChange {}
 
-    record Freed(long holdSeq, long endS) implements LedgerChange {}
+    record Freed(long holdSeq, Load load) implements LedgerChange {
+        public long endS() {
+            return load.endS();
+        }
+    }
 
     /** An event other than {@code ALLOCATED}. {@code details} is an {@link Event} with its remaining fields. */
     record Published(String feed, long seq, Event.Type type, long timeMs, MessageLite details)
