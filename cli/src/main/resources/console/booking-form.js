@@ -1,3 +1,4 @@
+import { callApi } from "./api.js";
 import {
   cancelAction,
   createError,
@@ -36,14 +37,7 @@ export class BookingForm {
   /** @param {App} app */
   constructor(app) {
     this.#app = app;
-    const { directory, origins } = app.context;
-    for (const site of directory.sites.toSorted((first, second) => first.id.localeCompare(second.id))) {
-      for (const list of origins.includes(site.domain)
-        ? ["source-sites", "destination-sites"]
-        : ["destination-sites"]) {
-        getElement(list, HTMLDataListElement).append(createHtml("option", { value: site.id }, site.domain));
-      }
-    }
+    this.#showSites();
     const listenersByButtonId = {
       "open-booking": () => this.#openDraft(false),
       "open-match": () => this.#openDraft(true),
@@ -78,6 +72,7 @@ export class BookingForm {
     }
     this.#resetForm(`Change ${label ?? feeds[0].feed_id}`, feeds, label, false, warning);
     this.#dialog.showModal();
+    this.#refreshSites();
   }
 
   /** @param {boolean} match */
@@ -94,6 +89,30 @@ export class BookingForm {
       this.#fields.addRow(match ? "" : (openMember?.id ?? `feed-${crypto.randomUUID().slice(0, 8)}`));
     }
     this.#dialog.showModal();
+    this.#refreshSites();
+  }
+
+  /** Carriers add and move sites while the page is open. After a failure the form keeps the earlier ones. */
+  async #refreshSites() {
+    const context = await callApi("context").catch(() => undefined);
+    if (context) {
+      this.#app.context.directory.sites = context.directory.sites;
+      this.#showSites();
+    }
+  }
+
+  #showSites() {
+    const { directory, origins } = this.#app.context;
+    const sites = directory.sites.toSorted((first, second) => first.id.localeCompare(second.id));
+    const sitesByListId = {
+      "source-sites": sites.filter((site) => origins.includes(site.domain)),
+      "destination-sites": sites,
+    };
+    for (const [listId, listed] of Object.entries(sitesByListId)) {
+      getElement(listId, HTMLDataListElement).replaceChildren(
+        ...listed.map((site) => createHtml("option", { value: site.id }, site.domain)),
+      );
+    }
   }
 
   /**

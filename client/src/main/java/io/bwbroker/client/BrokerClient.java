@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -35,6 +36,7 @@ public final class BrokerClient implements AutoCloseable {
     private record TransitLookupResult(List<String> requestIds) {}
 
     private final Transport transport;
+    private volatile Consumer<Directory> directoryListener = _ -> {};
 
     public BrokerClient(DomainEndpoint origin, String token) {
         this(origin, token, DEFAULT_TIMEOUT);
@@ -181,7 +183,14 @@ public final class BrokerClient implements AutoCloseable {
     }
 
     public Directory getDirectory() {
-        return send(HttpCall.get("/v1/directory"), Directory.class);
+        Directory directory = send(HttpCall.get("/v1/directory"), Directory.class);
+        directoryListener.accept(directory);
+        return directory;
+    }
+
+    /** {@code listener} receives each directory that this origin sends, on the calling thread. */
+    public void setDirectoryListener(Consumer<Directory> listener) {
+        directoryListener = listener;
     }
 
     public CompletableFuture<Reservation> reserveAsync(String requestId, ReservationRequest request) {

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The public description of the federation, as one domain knows it. */
 public record Directory(String currency, List<Domain> domains, List<Link> links, List<Site> sites) {
-    public record Domain(String id, List<JsonNode> nodes) {}
+    /** {@code caCertificates} are in PEM. */
+    public record Domain(String id, List<JsonNode> nodes, List<String> caCertificates) {}
 
     public record Link(
             String id,

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class FederationClient implements AutoCloseable {
     /** How long one domain may take to send the directory before the next is asked too. */
     private static final long DIRECTORY_HEDGE_DELAY_MS = 500;
-    /** How long a domain without a known site may take to report sites that other domains have not imported yet. */
+    /** How long a domain without a known site may take to report sites that other domains have not learned yet. */
     private static final long UNKNOWN_SITES_TIMEOUT_MS = 500;
 
     /** Any ID serves, since only the arrival of the answer matters. */
@@ -36,6 +36,8 @@ public final class FederationClient implements AutoCloseable {
 
     /** How long after the last answer of another domain a silent one counts as down. It covers the failover from a paused leader. */
     private static final long SILENCE_TIMEOUT_MS = 4000;
+
+    private static final int MISDIRECTED_STATUS = 421;
 
     private final SortedMap<String, BrokerClient> clientsByOrigin;
     private final Map<String, String> knownOriginsBySite;
@@ -93,14 +95,14 @@ public final class FederationClient implements AutoCloseable {
         return client;
     }
 
-    /** Returns the ID of the domain that {@code site} is attached to. */
+    /** Returns the ID of the domain that {@code site} is attached to. For an unknown site it fetches the directory again. */
     public String findOrigin(String site) {
         return originsBySite.computeIfAbsent(site, this::fetchOrigin);
     }
 
     /** {@code request} needs a source. Send an extension through {@link #getClient} for its origin. */
     public Reservation reserve(String requestId, ReservationRequest request) {
-        return selectClient(request).reserve(requestId, request);
+        return callOrigin(request, client -> client.reserve(requestId, request));
     }
 
     public CompletableFuture<Reservation> reserveAsync(String requestId, ReservationRequest request) {
@@ -108,7 +110,7 @@ public final class FederationClient implements AutoCloseable {
     }
 
     public Quote quote(ReservationRequest request) {
-        return selectClient(request).quote(request);
+        return callOrigin(request, client -> client.quote(request));
     }
 
     /** Asks every origin for {@code requestId}. IDs are unique per origin only, so several may know it. */
@@ -199,20 +201,29 @@ public final class FederationClient implements AutoCloseable {
         return results;
     }
 
-    /** Returns the directory of the first origin that answers. It is fetched once. */
+    /** Returns the directory of the first origin that answers. It is kept until {@link #refreshDirectory}. */
     public synchronized Directory getDirectory() {
         return directory != null ? directory : getDirectory(Set.copyOf(knownOriginsBySite.values()));
     }
 
+    /** Fetches the directory again, and returns it. If that fails, the earlier one stays. */
+    public Directory refreshDirectory() {
+        Directory fetched = fetchDirectory(Set.copyOf(knownOriginsBySite.values()));
+        setDirectory(fetched, /* isComplete= */ false);
+        originsBySite.clear();
+        return fetched;
+    }
+
     /**
      * Adds the sites that any answering domain knows to {@link #getDirectory}, and returns that. A domain's directory lacks a new site until
-     * its operator imports the descriptor. The word of a site's own domain overrules the others.
+     * the descriptor reaches it. The word of a site's own domain overrules the others.
      */
     public synchronized Directory completeDirectory() {
+        return directoryComplete ? getDirectory() : mergeDirectories();
+    }
+
+    private synchronized Directory mergeDirectories() {
         Directory first = getDirectory();
-        if (directoryComplete) {
-            return first;
-        }
         Set<String> asked = new TreeSet<>(clientsByOrigin.keySet());
         asked.removeAll(omittedOrigins);
         SortedMap<String, Directory> answers = collectAnswers(asked, BrokerClient::getDirectory);
@@ -225,13 +236,17 @@ public final class FederationClient implements AutoCloseable {
                 .forEach(site -> sitesById.put(site.id(), site)));
         Directory complete =
                 new Directory(first.currency(), first.domains(), first.links(), List.copyOf(sitesById.values()));
-        directory = complete;
-        directoryComplete = true;
-        sitesById.values().forEach(site -> probesByDomain.remove(site.domain()));
+        setDirectory(complete, /* isComplete= */ true);
+        return complete;
+    }
+
+    private synchronized void setDirectory(Directory newDirectory, boolean isComplete) {
+        directory = newDirectory;
+        directoryComplete = isComplete;
+        newDirectory.sites().forEach(site -> probesByDomain.remove(site.domain()));
         if (origins != null) {
             origins = awaitProbes(0);
         }
-        return complete;
     }
 
     private synchronized Directory getDirectory(Set<String> preferredDomains) {
@@ -250,7 +265,7 @@ public final class FederationClient implements AutoCloseable {
         String knownOrigin = knownOriginsBySite.get(site);
         if (knownOrigin == null) {
             return findDomain(getDirectory(), site)
-                    .or(() -> findDomain(completeDirectory(), site))
+                    .or(() -> findDomain(mergeDirectories(), site))
                     .orElseThrow(() -> new BrokerException("site '" + site + "' is not in the directory"));
         }
         try {
@@ -377,12 +392,25 @@ public final class FederationClient implements AutoCloseable {
         return probe != null && probe.state() == Future.State.SUCCESS && probe.resultNow() == expected;
     }
 
-    private BrokerClient selectClient(ReservationRequest request) {
+    /** A domain that no longer has the source site answers 421 and records nothing, so {@code call} is repeated at the new one. */
+    private <T> T callOrigin(ReservationRequest request, Function<BrokerClient, T> call) {
         String source = request.source();
         if (source == null) {
             throw new IllegalArgumentException("the request has no source from which to select the origin");
         }
-        return getClient(findOrigin(source));
+        String origin = findOrigin(source);
+        try {
+            return call.apply(getClient(origin));
+        } catch (RejectedException failure) {
+            if (failure.getStatusCode() != MISDIRECTED_STATUS) {
+                throw failure;
+            }
+            String newOrigin = findDomain(mergeDirectories(), source)
+                    .filter(domain -> !domain.equals(origin) && clientsByOrigin.containsKey(domain))
+                    .orElseThrow(() -> failure);
+            originsBySite.put(source, newOrigin);
+            return call.apply(getClient(newOrigin));
+        }
     }
 
     private static <T> T join(CompletableFuture<T> future) {

@@ -15,8 +15,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -285,6 +287,32 @@ class ClientTest {
         assertThat(federation.reserve("r1", REQUEST).isConfirmed()).isTrue();
         assertThat(origin.getCalls()).contains(EXPECTED_PUT);
         assertThatThrownBy(() -> federation.findOrigin("z")).hasMessage("site 'z' is not in the directory");
+    }
+
+    @Test
+    void followsASiteThatIsAddedOrMoves() throws IOException {
+        AtomicReference<String> directory = new AtomicReference<>("{\"currency\": \"USD\", \"sites\": []}");
+        Map<String, BrokerClient> clients = new HashMap<>();
+        for (String domainId : List.of("d1", "d2")) {
+            clients.put(
+                    domainId,
+                    createClient(
+                            startNode(exchange -> (exchange.getRequestMethod().equals("GET")
+                                            ? createResponse(200, directory.get())
+                                            : directory.get().contains(domainId)
+                                                    ? createResponse(201, CONFIRMED)
+                                                    : createResponse(421, "{}"))
+                                    .handle(exchange))));
+        }
+        FederationClient federation = new FederationClient(clients);
+        assertThatThrownBy(() -> federation.findOrigin("a")).hasMessageContaining("not in the directory");
+
+        directory.set(DIRECTORY);
+        assertThat(federation.findOrigin("a")).isEqualTo("d2");
+
+        directory.set(DIRECTORY.replace("d2", "d1"));
+        assertThat(federation.reserve("r1", REQUEST).isConfirmed()).isTrue();
+        assertThat(federation.findOrigin("a")).isEqualTo("d1");
     }
 
     private MockNode startNode(HttpHandler... handlers) throws IOException {

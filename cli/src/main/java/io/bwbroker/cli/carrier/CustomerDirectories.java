@@ -2,6 +2,7 @@ package io.bwbroker.cli.carrier;
 
 import io.bwbroker.cli.support.ClusterManifest;
 import io.bwbroker.cli.support.ClusterManifest.Domain;
+import io.bwbroker.cli.support.CustomerFiles;
 import io.bwbroker.cli.support.nodes.ClusterDirectory;
 import io.bwbroker.client.Json;
 import java.io.IOException;
@@ -29,7 +30,7 @@ final class CustomerDirectories {
     static void writeAll(ClusterDirectory cluster, ClusterManifest manifest) throws IOException {
         Map<String, List<Origin>> originsByCustomer = new TreeMap<>();
         for (Domain domain : manifest.domains()) {
-            String caFileName = domain.id() + "-ca.pem";
+            String caFileName = CustomerFiles.getCaFileName(domain.id());
             String caPem = Files.readString(cluster.getDomain(domain.id()).getCaFile());
             List<Address> addresses = domain.nodes().stream()
                     .map(node -> new Address(node.id(), node.url()))

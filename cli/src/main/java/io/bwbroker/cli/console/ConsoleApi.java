@@ -127,12 +127,11 @@ final class ConsoleApi {
                 .collect(Collectors.toSet());
     }
 
-    /** While no carrier has sent the directory, each page load asks again. */
+    /** Each call asks for the directory again, and falls back on the last one. */
     private Context createContext() {
-        if (directory == null) {
-            directory = viewer.fetchDirectory().orElse(null);
-        }
-        Directory known = directory;
+        Directory earlier = directory;
+        Directory known = (earlier == null ? viewer.fetchDirectory() : viewer.refreshDirectory()).orElse(earlier);
+        directory = known;
         FederationClient federation = viewer.federation();
         return new Context(
                 viewer.customer(),

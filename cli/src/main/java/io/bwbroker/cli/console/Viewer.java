@@ -41,6 +41,7 @@ record Viewer(
         boolean readOnly)
         implements AutoCloseable {
     private static final Duration DIRECTORY_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
 
     static Viewer open(Connection connection, ConsoleOptions options) {
         Set<String> unknownDomains = new HashSet<>(options.domainIds);
@@ -89,12 +90,29 @@ record Viewer(
         if (federation != null) {
             return Optional.of(federation.getDirectory());
         }
+        return fetchFirstDirectory(listOperatorCalls(), DIRECTORY_TIMEOUT);
+    }
+
+    /** Returns nothing unless a domain answers soon, so that a caller with an earlier directory does not wait. */
+    Optional<Directory> refreshDirectory() {
         try {
-            return Optional.of(BrokerCalls.callAny(
-                    operators.values().stream()
-                            .<Callable<Directory>>map(operator -> operator::getDirectory)
-                            .toList(),
-                    DIRECTORY_TIMEOUT));
+            return fetchFirstDirectory(
+                    federation == null ? listOperatorCalls() : List.of(federation::refreshDirectory), REFRESH_TIMEOUT);
+        } catch (BrokerException _) {
+            // The page shows a rejected token or certificate in its own calls.
+            return Optional.empty();
+        }
+    }
+
+    private List<Callable<Directory>> listOperatorCalls() {
+        return operators.values().stream()
+                .<Callable<Directory>>map(operator -> operator::getDirectory)
+                .toList();
+    }
+
+    private static Optional<Directory> fetchFirstDirectory(List<Callable<Directory>> calls, Duration timeout) {
+        try {
+            return Optional.of(BrokerCalls.callAny(calls, timeout));
         } catch (HttpException | OutcomeUnknownException _) {
             return Optional.empty();
         }
@@ -109,7 +127,8 @@ record Viewer(
                         endpoint.nodeUrls().stream()
                                 .<JsonNode>map(
                                         url -> Json.MAPPER.createObjectNode().put("url", url.toString()))
-                                .toList()))
+                                .toList(),
+                        List.of()))
                 .toList();
         return new Directory("", domains, List.of(), List.of());
     }

@@ -109,7 +109,10 @@ public final class Connection {
                     .forEach(site -> originsBySite.put(site, domain.id()));
             String token = getCustomerTokens(domain).get(customerId);
             if (token != null) {
-                clients.put(domain.id(), new BrokerClient(createEndpoint(domain), token, getTimeout()));
+                BrokerClient client = new BrokerClient(createEndpoint(domain), token, getTimeout());
+                client.setDirectoryListener(
+                        sent -> CustomerFiles.followCarrier(directory.resolve(domain.caFile()), domain.id(), sent));
+                clients.put(domain.id(), client);
             }
         }
         return new FederationClient(clients, originsBySite);
