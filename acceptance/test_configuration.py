@@ -128,9 +128,7 @@ class ConfigurationTest(ClusterTestCase):
             self.run_carrier("c", "certificate", step)
         self.domains["c"]._tls_context.load_verify_locations(self.domains["c"].ca_file)
         new = self.call_operator("c", "GET", "descriptor")
-        for domain_id in ("a", "b"):
-            self.call_operator(domain_id, "PUT", "descriptors/c", unnumbered)
-            self.call_operator(domain_id, "PUT", "descriptors/c", new)
+        self.call_operator("b", "PUT", "descriptors/c", new)
         for descriptor in (old, unnumbered, old | {"serial": new.get("serial")}):
             problem = self.call_operator("b", "PUT", "descriptors/c", descriptor, expected_status=409)
             self.assertEqual(problem["field"], "serial")

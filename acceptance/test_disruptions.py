@@ -207,10 +207,14 @@ class RemovalTest(DisruptionTestCase):
         feed = self.assert_confirmed(path=C_PATH)
         self.assert_problem(call_operator(c, "DELETE", "links/z-c"), 409)
         self.assert_call(200, "DELETE", feed["request_id"])
+        deadline_s = time.monotonic() + 90
         self.assert_status(call_operator(c, "DELETE", "links/z-c"), 200)
         self.assert_status(call_operator(b, "DELETE", "sites/spare"), 200)
-        self.assert_status(self.send_setup(path=C_PATH), 409)
-        self.assert_status(self.send_setup(destination="spare"), 409)
+        for fields in ({"path": C_PATH}, {"destination": "spare"}):
+            # The owner refuses it until the origin has the new descriptor.
+            while (status := self.send_setup(**fields).status) == 409:
+                self.assertLess(time.monotonic(), deadline_s)
+            self.assertEqual(status, 400)
         for _ in range(8):
             reservation = self.assert_confirmed()
             self.assertNotEqual(reservation["path"], C_PATH)

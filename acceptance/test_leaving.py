@@ -133,7 +133,7 @@ class RemovalCommandTest(LeavingTestCase):
 
         self.publish_descriptor("z", "b")
         self.run_carrier("b", "add-link", "z-b", "z", "b", "--mbps", CAPACITY_MBPS)
-        self.publish_descriptor("b", "a")
+        self.publish_descriptor("b", "a", "z")
         self.wait_for_connection("b", "z", True)
         self.assert_confirmed(mbps=CAPACITY_MBPS)
         self.run_command("reconcile")

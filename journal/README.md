@@ -102,6 +102,7 @@
 - [Listings for generated clients](decisions/generated-clients.md)
 - [Peer connections: standby connections to neighbours](decisions/peer-connections.md)
 - [Ordering descriptors](decisions/descriptor-serials.md)
+- [Spreading descriptors](decisions/descriptor-spread.md)
 - [Carrier operations](decisions/carrier-operations.md)
 - [Web console](decisions/console.md)
 - [Schedule files](decisions/schedule-files.md)

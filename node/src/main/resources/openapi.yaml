@@ -1070,6 +1070,21 @@ paths:
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/descriptors:
+    get:
+      operationId: listDescriptors
+      tags: [operator]
+      summary: List the other domains' descriptors, and what the directory omits of them
+      parameters: [{$ref: "#/components/parameters/Limit"}]
+      responses:
+        "200":
+          description: One object a line, or an array.
+          content:
+            application/vnd.bwbroker.array+json: {schema: {type: array, items: {$ref: "#/components/schemas/DescriptorStatus"}}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/DescriptorStatus"}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/domain/descriptors/{domain}:
     parameters: [{$ref: "#/components/parameters/Domain"}]
     put:
@@ -1078,7 +1093,7 @@ paths:
       summary: Import or replace another domain's descriptor
       description: >-
         The body may have 3 MiB. 409 if its serial is below that of the imported descriptor, or equals it while the
-        descriptor adds a CA.
+        descriptor adds a CA. It replaces a learned descriptor whatever its serial.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Descriptor"}}}
@@ -2148,6 +2163,20 @@ components:
         actor: {type: string, description: "The ID of the operator's token."}
         time: {$ref: "#/components/schemas/Time"}
         change: {type: object, description: "A field such as set_capacity or set_terms, with the new value."}
+    DescriptorStatus:
+      type: object
+      additionalProperties: true
+      required: [domain, serial, trust, signed, conflicting_ids, unaccepted_links]
+      properties:
+        domain: {type: string}
+        serial: {type: integer, format: int64}
+        trust:
+          type: string
+          enum: [initial, imported, learned, removed]
+          description: A learned descriptor has come from a neighbour, and serves only for routing.
+        signed: {type: boolean}
+        conflicting_ids: {type: array, items: {type: string}, description: Links and sites that another domain had first.}
+        unaccepted_links: {type: array, items: {type: string}, description: Links whose other end has not imported this descriptor.}
     Neighbour:
       type: object
       additionalProperties: true

@@ -41,7 +41,7 @@ class ArchitectureTest {
                 core.model.ledger core.model.feed core.admission core.config core.state core.migration core.signalling
                 core.origin.flow core.origin.routing core.origin.feeds core.origin.requests core.origin.attempts core.origin.negotiation
                 core.origin.releases core.origin.transactions core.origin.reroutes core.origin.calls core.origin.rebuild core.origin
-                core.disruption core.witness core.recovery core.broker core.broker.warmup
+                core.disruption core.witness core.recovery core.directory core.broker core.broker.warmup
             raft.storage raft.log raft.replica
             node.json node.config node.documents node.security node.network node.peer node.http.transport node.http
                 node.http.listing node.reconcile node.backup node.routes.metrics node.routes node

@@ -1,9 +1,11 @@
 package io.bwbroker.node;
 
 import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.DescriptorSigner;
 import io.bwbroker.core.api.DiskSpace;
 import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.node.peer.PeerNetwork;
+import io.bwbroker.node.security.NodeDescriptorSigner;
 import io.bwbroker.proto.Admission;
 import io.bwbroker.proto.BootClock;
 import io.bwbroker.proto.Directory;
@@ -19,7 +21,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +32,7 @@ final class NodeEnvironment implements BrokerEnvironment {
     private final PeerNetwork peers;
     private final NodePlatform platform;
     private final EventLoop eventLoop;
+    private final Executor worker;
     private final RuleCompiler ruleCompiler;
     private final EventLog eventLog;
     private final RandomGenerator random = new SplittableRandom();
@@ -45,6 +50,7 @@ final class NodeEnvironment implements BrokerEnvironment {
         this.peers = peers;
         this.platform = platform;
         this.eventLoop = eventLoop;
+        this.worker = worker;
         this.ruleCompiler = new RuleCompiler(worker);
         this.eventLog = new EventLog(worker, this::getMonotonicMs);
     }
@@ -157,6 +163,19 @@ final class NodeEnvironment implements BrokerEnvironment {
     @Override
     public boolean prepareRules(Admission admission) {
         return ruleCompiler.prepareRules(admission);
+    }
+
+    @Override
+    public DescriptorSigner getDescriptorSigner() {
+        return new NodeDescriptorSigner(peers.getIdentity());
+    }
+
+    @Override
+    public <T> void runInBackground(Supplier<T> work, Consumer<T> onResult) {
+        worker.execute(() -> {
+            T result = work.get();
+            eventLoop.execute(() -> onResult.accept(result));
+        });
     }
 
     @Override

@@ -11,9 +11,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * A domain's CA files. {@code ca.pem} lists the trusted CAs, the one of {@code ca.key} first. During a rotation the
@@ -67,9 +69,11 @@ final class Authorities {
     }
 
     void issueCertificate(NodeConfig node) throws IOException {
-        read(getStage() == Stage.ACTIVE ? active : domain)
+        DomainDirectory issuer = getStage() == Stage.ACTIVE ? active : domain;
+        read(issuer)
                 .issueNodeCertificate(
                         node.domain(), node.node(), node.getLocalMember().host())
+                .withCrossCertificates(readCrossCertificates(issuer))
                 .write(node.certificateFile(), node.keyFile());
     }
 
@@ -80,7 +84,9 @@ final class Authorities {
     void stageCa(String domainId, List<NodeConfig> nodes) throws IOException {
         if (getStage() == Stage.NONE) {
             Files.createDirectories(temporary.path());
-            CertificateAuthority.create(domainId).write(temporary.getCaFile(), temporary.getCaKeyFile());
+            CertificateAuthority successor = CertificateAuthority.create(domainId);
+            successor.write(temporary.getCaFile(), temporary.getCaKeyFile());
+            writeCrossCertificates(temporary, read(domain).issueCrossCertificate(domainId, successor), domain);
             DurableFiles.syncPath(temporary.path());
             renameDirectory(temporary, staged);
         }
@@ -100,6 +106,9 @@ final class Authorities {
         CertificateAuthority authority = read(active);
         writeTrust(nodes, authority.getCertificatePem());
         authority.write(domain.getCaFile(), domain.getCaKeyFile());
+        if (Files.exists(active.getCrossCertificateFile())) {
+            writeCrossCertificates(domain, "", active);
+        }
     }
 
     /** Ends a rotation once the result of {@link #retireOldCa} is published. */
@@ -107,6 +116,20 @@ final class Authorities {
         DurableFiles.syncPath(domain.path());
         renameDirectory(active, temporary);
         MoreFiles.deleteRecursively(temporary.path(), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    private static List<X509Certificate> readCrossCertificates(DomainDirectory directory) {
+        Path file = directory.getCrossCertificateFile();
+        return Files.exists(file) ? Pem.readCertificates(file) : List.of();
+    }
+
+    /** Gives {@code target} the PEM {@code latest}, followed by the cross-certificates of {@code source}. */
+    private static void writeCrossCertificates(DomainDirectory target, String latest, DomainDirectory source)
+            throws IOException {
+        String earlier = readCrossCertificates(source).stream()
+                .map(Pem::encodeCertificate)
+                .collect(Collectors.joining());
+        Pem.writeFile(target.getCrossCertificateFile(), latest + earlier, "rw-r--r--");
     }
 
     private static void writeTrust(List<NodeConfig> nodes, String bundle) throws IOException {

@@ -37,7 +37,8 @@ import picocli.CommandLine.Parameters;
             WitnessesCommand.class
         })
 public final class CarrierCommand {
-    static final String DESCRIPTOR_REMINDER = "The descriptor has changed: send it to the other carriers.";
+    static final String DESCRIPTOR_REMINDER =
+            "The descriptor spreads by itself; send it only to new neighbours, and to carriers of the previous release.";
 
     static final class Capacity {
         @Option(names = "--mbps", required = true, paramLabel = "N", description = "The capacity in Mbps.")
@@ -61,6 +62,11 @@ public final class CarrierCommand {
     @Command(name = "descriptor", description = "Prints the public descriptor, which has no secret, capacity or price.")
     void printDescriptor(@Mixin Carrier carrier) {
         System.out.println(carrier.call("GET", "descriptor", null).toPrettyString());
+    }
+
+    @Command(name = "descriptors", description = "Lists the other carriers' descriptors, and what is ignored of them.")
+    void listDescriptors(@Mixin Carrier carrier) {
+        carrier.printListing("descriptors", "domain", "serial", "trust", "conflicting_ids", "unaccepted_links");
     }
 
     @Command(name = "import", description = "Adds or replaces the descriptors of other carriers.")

@@ -40,8 +40,7 @@ final class CertificateCommand {
             }
             authorities.stageCa(carrier.readDomain().id(), carrier.readNodeConfigs());
             publishAuthorities(carrier, authorities);
-            System.out.println(
-                    "Run `carrier certificate activate-ca` once every neighbour and customer has the new CA.");
+            System.out.println("Then run `carrier certificate activate-ca`.");
         }
     }
 
@@ -90,8 +89,6 @@ final class CertificateCommand {
         carrier.call("PUT", "ca-certificates", Map.of("certificates", authorities.readTrustedCertificates()));
         System.out.printf(COPY_REMINDER, "ca.pem");
         System.out.println(CarrierCommand.DESCRIPTOR_REMINDER);
-        System.out.println("The directories in " + carrier.getDirectory().path().resolve("customers")
-                + " have changed: send each to its customer.");
     }
 
     /** A node reads its files once a second, so it may not have the certificate that {@code activate-ca} has just written. */

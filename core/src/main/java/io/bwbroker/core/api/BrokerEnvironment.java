@@ -6,7 +6,9 @@ import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Signal;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** The clocks, randomness and network of a broker. No method may call back into the broker. */
@@ -72,6 +74,15 @@ public interface BrokerEnvironment {
      */
     default boolean prepareRules(Admission admission) {
         return true;
+    }
+
+    default DescriptorSigner getDescriptorSigner() {
+        return DescriptorSigner.NONE;
+    }
+
+    /** Runs {@code work}, which reads only immutable values, on another thread if there is one, and then {@code onResult} on the state thread. */
+    default <T> void runInBackground(Supplier<T> work, Consumer<T> onResult) {
+        onResult.accept(work.get());
     }
 
     /** Reports something that an operator may want in the log, such as a refusal or a stalled hold. */

@@ -2,6 +2,7 @@ package io.bwbroker.core.api;
 
 import com.google.errorprone.annotations.Immutable;
 import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.DescriptorRow;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.StateHeader;
 import java.util.List;
@@ -27,6 +28,9 @@ public interface DomainView {
 
     /** Returns the same instance until the configuration changes. It is empty until the first leader has logged it. */
     DomainConfig getConfig();
+
+    /** Returns what the directory is derived from, without this domain's own row. */
+    List<DescriptorRow> listDescriptors();
 
     List<LinkLoad> listLinks();
 

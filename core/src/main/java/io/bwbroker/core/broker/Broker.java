@@ -13,6 +13,7 @@ import io.bwbroker.core.api.ResumeOptions;
 import io.bwbroker.core.api.StateMachine;
 import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.core.api.WitnessReport;
+import io.bwbroker.core.directory.DirectoryUpdater;
 import io.bwbroker.core.disruption.NoticeSender;
 import io.bwbroker.core.disruption.OutageHandler;
 import io.bwbroker.core.disruption.TerminationHandler;
@@ -31,6 +32,7 @@ import io.bwbroker.core.recovery.CallGuard;
 import io.bwbroker.core.recovery.RecoveryManager;
 import io.bwbroker.core.recovery.RecoveryPhase;
 import io.bwbroker.core.recovery.StartupGate;
+import io.bwbroker.core.signalling.BorderChannel;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.signalling.SessionTable;
 import io.bwbroker.core.signalling.SignalFilter;
@@ -42,6 +44,7 @@ import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StateView;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.witness.Witnesses;
+import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Event;
@@ -86,7 +89,8 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             NoticeSender notices,
             OutageHandler outages,
             TerminationHandler terminations,
-            EventFeeds feeds) {}
+            EventFeeds feeds,
+            DirectoryUpdater directory) {}
 
     private final String domainId;
     private final Supplier<DomainConfig> bootstrapConfig;
@@ -138,6 +142,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             runAsLeader(leader -> {
                 leader.log.completeOldestEntry();
                 leader.recovery.onEntryDurable();
+                leader.directory.startStepIfDue();
             });
         }
     }
@@ -246,7 +251,13 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 notices,
                 outages,
                 terminations,
-                new EventFeeds(state, reader, scheduler, witnesses.getReplicator()));
+                new EventFeeds(state, reader, scheduler, witnesses.getReplicator()),
+                new DirectoryUpdater(
+                        configChanges,
+                        scheduler,
+                        sessions.getFeatureLevels(),
+                        admitting,
+                        terminations::writeOffOrphanedHolds));
         runAsLeader(leader -> {
             clockGuard.start();
             leader.recovery.start(verified);
@@ -292,6 +303,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             leader.recovery.onNeighbourConnected(neighbourId);
             leader.participant.onNeighbourConnected(neighbourId);
             leader.terminations.onNeighbourConnected(neighbourId);
+            leader.directory.onNeighbourConnected(neighbourId);
         });
     }
 
@@ -300,6 +312,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         runAsLeader(leader -> leader.recovery.onNeighbourDisconnected(neighbourId));
         runAsLeader(leader -> leader.participant.onNeighbourDisconnected(neighbourId));
         runAsLeader(leader -> leader.terminations.onNeighbourDisconnected(neighbourId));
+        runAsLeader(leader -> leader.directory.onNeighbourDisconnected(neighbourId));
     }
 
     @Override
@@ -320,7 +333,11 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             } else if (signal.getBorderMessage().isEmpty()) {
                 leader.participant.onSignal(neighbourId, signal);
             } else {
-                leader.recovery.onBorderMessage(neighbourId, signal);
+                leader.clockGuard.recordNeighbourTime(signal.getVerifiedTimeS());
+                BorderMessage message = BorderChannel.decodeMessage(signal);
+                leader.recovery.onBorderMessage(neighbourId, message);
+                // Evidence of a rollback replaces the handlers.
+                Objects.requireNonNull(leadership).directory.onBorderMessage(neighbourId, message);
             }
             leader.scheduler.runTasks();
         }
@@ -473,6 +490,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             leader.operators.changeConfig(actor, change, call);
             if (change.hasPutDescriptor()) {
                 leader.terminations.writeOffOrphanedHolds();
+                leader.directory.requestOffers();
             }
         });
     }

@@ -19,14 +19,20 @@ public final class DescriptorSerials {
 
     /** The result outranks every file without a serial, even if the descriptor has never been edited. */
     public static DomainDescriptor exportDescriptor(String domainId, Directory directory) {
-        DomainDescriptor own = ConfigEditor.getOwnDescriptor(domainId, directory);
-        return own.toBuilder().setSerial(Math.max(1, own.getSerial())).build();
+        return normalizeSerial(ConfigEditor.getOwnDescriptor(domainId, directory));
+    }
+
+    /** Returns {@code descriptor} as its domain exports and publishes it. */
+    public static DomainDescriptor normalizeSerial(DomainDescriptor descriptor) {
+        return descriptor.getSerial() == 0 ? descriptor.toBuilder().setSerial(1).build() : descriptor;
     }
 
     /** Descriptors with equal serials, or without any, have no order, so neither may add a CA to the other. */
     static void checkNotOutdated(DomainDescriptor descriptor, Directory directory) {
         for (DomainDescriptor imported : directory.getDomainsList()) {
-            if (!imported.getId().equals(descriptor.getId()) || descriptor.getSerial() > imported.getSerial()) {
+            if (!imported.getId().equals(descriptor.getId())
+                    || descriptor.getSerial() > imported.getSerial()
+                    || normalizeSerial(descriptor).equals(imported)) {
                 continue;
             }
             if (descriptor.getSerial() < imported.getSerial()) {

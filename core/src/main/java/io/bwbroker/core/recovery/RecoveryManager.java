@@ -30,7 +30,6 @@ import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.RecoveryChange;
 import io.bwbroker.proto.RecoveryState;
-import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.StateHeader;
 import java.util.List;
 import java.util.function.Consumer;
@@ -46,7 +45,6 @@ public final class RecoveryManager implements SignalFilter {
     private final DomainState state;
     private final LeaderLog log;
     private final BrokerEnvironment environment;
-    private final ClockGuard clockGuard;
     private final Origin origin;
     private final SessionTable sessions;
     private final StartupGate gate;
@@ -90,7 +88,6 @@ public final class RecoveryManager implements SignalFilter {
         this.log = log;
         this.environment = environment;
         this.sessions = sessions;
-        this.clockGuard = clockGuard;
         this.origin = origin;
         Participant participant = origin.getParticipant();
         BorderChannel channel = new BorderChannel(environment, clockGuard);
@@ -266,9 +263,7 @@ public final class RecoveryManager implements SignalFilter {
         detector.openGateIfAttested();
     }
 
-    public void onBorderMessage(String neighbourId, Signal signal) {
-        clockGuard.recordNeighbourTime(signal.getVerifiedTimeS());
-        BorderMessage message = BorderChannel.decodeMessage(signal);
+    public void onBorderMessage(String neighbourId, BorderMessage message) {
         switch (message.getKindCase()) {
             case EVIDENCE -> {
                 sessions.setEvidence(neighbourId, message.getEvidence());

@@ -1,5 +1,6 @@
 package io.bwbroker.core.state;
 
+import com.google.common.collect.Streams;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.DiskSpace;
@@ -7,7 +8,9 @@ import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.DomainView.CalendarStep;
 import io.bwbroker.core.api.DomainView.HoldStatus;
 import io.bwbroker.core.api.RecoveryReport;
+import io.bwbroker.core.config.DescriptorTable;
 import io.bwbroker.core.model.calendar.LinkCalendar;
+import io.bwbroker.proto.DescriptorRow;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.StateHeader;
 import java.util.ArrayList;
@@ -35,6 +38,13 @@ public record StateView(
     @Override
     public DomainConfig getConfig() {
         return state.getConfig().getMessage();
+    }
+
+    @Override
+    public List<DescriptorRow> listDescriptors() {
+        return Streams.stream(state.getConfig().getDescriptors().listRows())
+                .filter(row -> !DescriptorTable.getDomainId(row).equals(state.getDomainId()))
+                .toList();
     }
 
     @Override

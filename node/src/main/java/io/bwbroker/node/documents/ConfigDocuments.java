@@ -7,6 +7,7 @@ import io.bwbroker.node.json.ProtoJson;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.Credential;
+import io.bwbroker.proto.DescriptorRow;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.Link;
@@ -14,6 +15,7 @@ import io.bwbroker.proto.LinkUpdate;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.NodeAddress;
 import java.io.IOException;
+import java.util.Locale;
 
 /** Writes the fields of the directory and of the parts of a domain's configuration. None includes a token hash. */
 public final class ConfigDocuments {
@@ -69,6 +71,15 @@ public final class ConfigDocuments {
         if (update.hasRiskGroups()) {
             Json.writeStrings(json, "risk_groups", update.getRiskGroups().getNamesList());
         }
+    }
+
+    public static void writeDescriptorRow(JsonGenerator json, DescriptorRow row) throws IOException {
+        json.writeStringField("domain", row.getPublication().getDomain().getId());
+        json.writeNumberField("serial", row.getPublication().getDomain().getSerial());
+        json.writeStringField("trust", row.getTrust().name().toLowerCase(Locale.ROOT));
+        json.writeBooleanField("signed", row.hasSigned());
+        Json.writeStrings(json, "conflicting_ids", row.getConflictingIdsList());
+        Json.writeStrings(json, "unaccepted_links", row.getUnacceptedLinkIdsList());
     }
 
     public static void writeWindow(JsonGenerator json, MaintenanceWindow window) throws IOException {

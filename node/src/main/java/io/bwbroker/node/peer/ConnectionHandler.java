@@ -15,6 +15,8 @@ import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -38,7 +40,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter implements Tl
     /** Known from the start on an outgoing connection, and after TLS on an incoming one. */
     private @Nullable PeerEndpoint endpoint;
 
-    private @Nullable X509Certificate certificate;
+    private List<X509Certificate> certificateChain = List.of();
     private @Nullable PeerConnection connection;
     private @Nullable Future<?> handshakeTimeout;
     private long openTimeNs;
@@ -87,9 +89,14 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter implements Tl
     }
 
     private void authorizePeer() throws IOException, CertificateException {
-        certificate = (X509Certificate)
-                channel.pipeline().get(SslHandler.class).engine().getSession().getPeerCertificates()[0];
-        PeerName name = connector.authenticate(certificate);
+        certificateChain = Arrays.stream(channel.pipeline()
+                        .get(SslHandler.class)
+                        .engine()
+                        .getSession()
+                        .getPeerCertificates())
+                .map(X509Certificate.class::cast)
+                .toList();
+        PeerName name = connector.authenticate(certificateChain);
         PeerEndpoint namedEndpoint = connector.findEndpoint(name);
         if (namedEndpoint == null) {
             throw new CertificateException(name + " is neither a member of this domain nor a node of a neighbour");
@@ -107,7 +114,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter implements Tl
         connection = new PeerConnection(
                 channel,
                 socket,
-                Objects.requireNonNull(certificate),
+                certificateChain,
                 openTimeNs,
                 peer.getLimits().maxBufferedBytes(),
                 connector.getEmulatedDelayUs(peer.getName()));

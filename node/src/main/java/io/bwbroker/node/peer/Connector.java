@@ -149,13 +149,13 @@ final class Connector {
         pendingHandshakes.remove(channel);
     }
 
-    PeerName authenticate(X509Certificate certificate) throws CertificateException {
-        return identity.authenticate(certificate);
+    PeerName authenticate(List<X509Certificate> chain) throws CertificateException {
+        return identity.authenticate(chain);
     }
 
     boolean isTrusted(PeerConnection connection) {
         try {
-            authenticate(connection.getCertificate());
+            authenticate(connection.getCertificateChain());
             return true;
         } catch (CertificateException e) {
             logFailure(connection.getChannel(), e);

@@ -7,6 +7,7 @@ import io.bwbroker.node.network.Transports;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,7 @@ final class PeerConnection {
     private final Channel channel;
     private final TlsSocket socket;
     private final byte[] header = new byte[FrameDecoder.HEADER_BYTES];
-    private final X509Certificate certificate;
+    private final List<X509Certificate> certificateChain;
     private final long openTimeNs;
     private final int maxBufferedBytes;
     private final long emulatedDelayUs;
@@ -26,13 +27,13 @@ final class PeerConnection {
     PeerConnection(
             Channel channel,
             TlsSocket socket,
-            X509Certificate certificate,
+            List<X509Certificate> certificateChain,
             long openTimeNs,
             int maxBufferedBytes,
             long emulatedDelayUs) {
         this.channel = channel;
         this.socket = socket;
-        this.certificate = certificate;
+        this.certificateChain = certificateChain;
         this.openTimeNs = openTimeNs;
         this.maxBufferedBytes = maxBufferedBytes;
         this.emulatedDelayUs = emulatedDelayUs;
@@ -42,8 +43,8 @@ final class PeerConnection {
         return channel;
     }
 
-    X509Certificate getCertificate() {
-        return certificate;
+    List<X509Certificate> getCertificateChain() {
+        return certificateChain;
     }
 
     /** Returns the {@link System#nanoTime} at which the TCP connection was opened. */

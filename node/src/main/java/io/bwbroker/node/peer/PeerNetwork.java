@@ -2,7 +2,7 @@ package io.bwbroker.node.peer;
 
 import com.google.common.collect.Sets;
 import io.bwbroker.core.api.NeighbourListener;
-import io.bwbroker.core.model.routing.Topology;
+import io.bwbroker.core.config.Directories;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.network.EventLoops;
 import io.bwbroker.node.security.NodeIdentity;
@@ -38,12 +38,16 @@ public final class PeerNetwork implements AutoCloseable {
     private static final Executor RELOAD_THREADS = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("certificate-reload-", 1).factory());
 
+    /** The part of the configuration that decides who may connect. */
+    private record Peers(List<DomainDescriptor> descriptors, Map<String, Long> sessionEndTimesS) {}
+
     private final Future<?> trustCheck;
     private final String domainId;
     private final NodeIdentity identity;
     private final Connector connector;
     private final GroupConnections group;
     private final NeighbourSessions neighbours;
+    private @Nullable Peers peers;
     private CompletableFuture<?> fileReload = CompletableFuture.completedFuture(null);
 
     /** {@code worker} runs the computations of the outgoing TLS handshakes. */
@@ -64,6 +68,10 @@ public final class PeerNetwork implements AutoCloseable {
     /** Listens on the peer port. */
     public ChannelFuture bind() {
         return connector.bind();
+    }
+
+    public NodeIdentity getIdentity() {
+        return identity;
     }
 
     public GroupTransport getGroupTransport() {
@@ -91,22 +99,32 @@ public final class PeerNetwork implements AutoCloseable {
         connector.setFatalErrorHandler(handler);
     }
 
-    /** Applies new neighbours, addresses and CAs, to the {@link NodeIdentity} too, and drops peers that lost trust. */
+    /** Applies new neighbours, addresses and CAs, to the {@link NodeIdentity} too, and drops peers that lost trust. The CA of a distant domain is never trusted. */
     public void setDirectory(Directory directory, List<FormerNeighbour> formerNeighbours) {
-        identity.setDirectory(directory);
-        Map<String, List<NodeAddress>> nodesByDomainId = new HashMap<>();
-        for (DomainDescriptor descriptor : directory.getDomainsList()) {
-            nodesByDomainId.put(descriptor.getId(), descriptor.getNodesList());
-        }
-        group.setDirectoryAddresses(nodesByDomainId.getOrDefault(domainId, List.of()));
-        Set<String> neighbourIds = new Topology(directory).getNeighbours(domainId);
+        Set<String> neighbourIds = Directories.listNeighbours(domainId, directory);
         Map<String, Long> sessionEndTimesS = new HashMap<>();
         for (FormerNeighbour former : formerNeighbours) {
             if (!neighbourIds.contains(former.getId()) && former.getSessionEndS() > System.currentTimeMillis() / 1000) {
                 sessionEndTimesS.put(former.getId(), former.getSessionEndS());
             }
         }
-        nodesByDomainId.keySet().retainAll(Sets.union(neighbourIds, sessionEndTimesS.keySet()));
+        Set<String> peerIds = Sets.union(neighbourIds, sessionEndTimesS.keySet());
+        Peers changed = new Peers(
+                directory.getDomainsList().stream()
+                        .filter(descriptor ->
+                                descriptor.getId().equals(domainId) || peerIds.contains(descriptor.getId()))
+                        .toList(),
+                sessionEndTimesS);
+        if (changed.equals(peers)) {
+            return;
+        }
+        peers = changed;
+        identity.setDirectory(
+                Directory.newBuilder().addAllDomains(changed.descriptors).build());
+        Map<String, List<NodeAddress>> nodesByDomainId = new HashMap<>();
+        changed.descriptors.forEach(descriptor -> nodesByDomainId.put(descriptor.getId(), descriptor.getNodesList()));
+        group.setDirectoryAddresses(nodesByDomainId.getOrDefault(domainId, List.of()));
+        nodesByDomainId.remove(domainId);
         neighbours.setNeighbours(nodesByDomainId, sessionEndTimesS);
         connector.acceptNeighbours();
     }

@@ -101,6 +101,11 @@ public final class ListingRoutes {
         addRoute(routes, "tokens", this::listTokens, "limit");
         addRoute(routes, "links/{id}/calendar", this::listCalendar, "from", "to", "steps");
         addRoute(routes, "neighbours", this::listNeighbours, "billed_since", "limit");
+        addRoute(
+                routes,
+                "descriptors",
+                call -> listView(call, DomainView::listDescriptors, ConfigDocuments::writeDescriptorRow),
+                "limit");
         addRoute(routes, "backup", this::streamBackup);
     }
 

@@ -8,6 +8,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
@@ -55,9 +56,7 @@ public final class CertificateAuthority {
             KeyPair keys = generateKeyPair();
             // The suffix distinguishes the old and the new CA of a domain during a rotation.
             X500Name name = createName(domainId, "bwbroker CA " + HexFormat.of().toHexDigits(RANDOM.nextInt()));
-            X509v3CertificateBuilder builder = createBuilder(name, name, keys, Instant.now(), CA_LIFETIME)
-                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
+            X509v3CertificateBuilder builder = createAuthorityBuilder(name, name, keys.getPublic());
             return new CertificateAuthority(
                     new CertifiedKey(signCertificate(builder, keys.getPrivate()), keys.getPrivate()));
         } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
@@ -71,7 +70,8 @@ public final class CertificateAuthority {
         if (authority.certificate().getBasicConstraints() < 0) {
             throw new ConfigException(certificateFile, "is not a CA certificate");
         }
-        return new CertificateAuthority(authority);
+        // The further certificates of the file are other trusted CAs.
+        return new CertificateAuthority(new CertifiedKey(authority.certificate(), authority.key()));
     }
 
     /** {@code keyFile} gets mode 0600. */
@@ -96,29 +96,63 @@ public final class CertificateAuthority {
     CertifiedKey issueNodeCertificate(PeerName name, String host, Instant issueTime) {
         try {
             KeyPair keys = generateKeyPair();
-            X500Name issuer = X500Name.getInstance(
-                    authority.certificate().getSubjectX500Principal().getEncoded());
             GeneralName[] alternativeNames = {
                 new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host),
                 new GeneralName(GeneralName.uniformResourceIdentifier, name.toUri())
             };
             KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
             X509v3CertificateBuilder builder = createBuilder(
-                            issuer, createName(name.domain(), name.node()), keys, issueTime, NODE_LIFETIME)
+                            getSubject(),
+                            createName(name.domain(), name.node()),
+                            keys.getPublic(),
+                            issueTime,
+                            NODE_LIFETIME)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-                    .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(alternativeNames))
-                    .addExtension(
-                            Extension.authorityKeyIdentifier,
-                            false,
-                            new JcaX509ExtensionUtils()
-                                    .createAuthorityKeyIdentifier(
-                                            authority.certificate().getPublicKey()));
-            return new CertifiedKey(signCertificate(builder, authority.key()), keys.getPrivate());
+                    .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(alternativeNames));
+            return new CertifiedKey(issueCertificate(builder), keys.getPrivate());
         } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
             throw new IllegalStateException("cannot issue the certificate of node " + name, e);
         }
+    }
+
+    /** Returns, in PEM, the certificate with which whoever trusts only this CA accepts the nodes of {@code successor}. */
+    public String issueCrossCertificate(String domainId, CertificateAuthority successor) {
+        try {
+            GeneralName name =
+                    new GeneralName(GeneralName.uniformResourceIdentifier, new PeerName(domainId, "ca").toUri());
+            return Pem.encodeCertificate(issueCertificate(createAuthorityBuilder(
+                            getSubject(),
+                            successor.getSubject(),
+                            successor.authority.certificate().getPublicKey())
+                    .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(name))));
+        } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
+            throw new IllegalStateException("cannot issue the cross-certificate of domain " + domainId, e);
+        }
+    }
+
+    private X500Name getSubject() {
+        return X500Name.getInstance(
+                authority.certificate().getSubjectX500Principal().getEncoded());
+    }
+
+    private X509Certificate issueCertificate(X509v3CertificateBuilder builder)
+            throws GeneralSecurityException, IOException, OperatorCreationException {
+        builder.addExtension(
+                Extension.authorityKeyIdentifier,
+                false,
+                new JcaX509ExtensionUtils()
+                        .createAuthorityKeyIdentifier(authority.certificate().getPublicKey()));
+        return signCertificate(builder, authority.key());
+    }
+
+    /** The path length has no limit, because each later CA adds a cross-certificate. */
+    private static X509v3CertificateBuilder createAuthorityBuilder(X500Name issuer, X500Name subject, PublicKey key)
+            throws GeneralSecurityException, IOException {
+        return createBuilder(issuer, subject, key, Instant.now(), CA_LIFETIME)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(true))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
     }
 
     private static KeyPair generateKeyPair() throws GeneralSecurityException {
@@ -140,7 +174,7 @@ public final class CertificateAuthority {
     }
 
     private static X509v3CertificateBuilder createBuilder(
-            X500Name issuer, X500Name subject, KeyPair keys, Instant issueTime, Duration lifetime)
+            X500Name issuer, X500Name subject, PublicKey key, Instant issueTime, Duration lifetime)
             throws GeneralSecurityException, IOException {
         return new JcaX509v3CertificateBuilder(
                         issuer,
@@ -148,11 +182,11 @@ public final class CertificateAuthority {
                         Date.from(issueTime.minus(BACKDATING)),
                         Date.from(issueTime.plus(lifetime)),
                         subject,
-                        keys.getPublic())
+                        key)
                 .addExtension(
                         Extension.subjectKeyIdentifier,
                         false,
-                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
+                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
     }
 
     private static X509Certificate signCertificate(X509v3CertificateBuilder builder, PrivateKey issuerKey)

@@ -85,9 +85,9 @@ public final class NodeIdentity {
         trustStore.setDirectory(directory);
     }
 
-    /** Returns the name in {@code certificate}, if it is unexpired and a trusted CA of the named domain issued it. */
-    public PeerName authenticate(X509Certificate certificate) throws CertificateException {
-        return trustStore.authenticate(certificate);
+    /** Returns the name in the first certificate, if that is unexpired and {@code chain} leads to a trusted CA of the named domain. */
+    public PeerName authenticate(List<X509Certificate> chain) throws CertificateException {
+        return trustStore.authenticate(chain);
     }
 
     /** Loads the files if they differ from those in use, which stay while the new ones are unreadable, invalid or inconsistent. It blocks on the file system. */

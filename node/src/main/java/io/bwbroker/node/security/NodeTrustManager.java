@@ -3,6 +3,7 @@ package io.bwbroker.node.security;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
@@ -18,7 +19,7 @@ final class NodeTrustManager extends X509ExtendedTrustManager {
     }
 
     private void checkChain(X509Certificate[] chain) throws CertificateException {
-        PeerName name = trustStore.authenticate(chain[0]);
+        PeerName name = trustStore.authenticate(List.of(chain));
         if (!isAllowed.test(name)) {
             throw new CertificateException("node " + name + " is not allowed on this connection");
         }

@@ -5,6 +5,7 @@ import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.util.List;
 
 /** ECDSA signatures over SHA-256, in DER encoding. */
 public final class Signatures {
@@ -13,13 +14,14 @@ public final class Signatures {
     private Signatures() {}
 
     /**
-     * Returns whether {@code certificatePem} names a node of {@code domain}, was issued by one of that domain's CAs,
+     * Returns whether {@code certificatePem} names a node of {@code domain}, leads to one of that domain's CAs,
      * and has the key that made {@code signature}. Expiry is not checked, so that archived statements stay verifiable.
      */
     public static boolean verify(DomainDescriptor domain, String certificatePem, byte[] data, byte[] signature) {
         try {
-            X509Certificate certificate = Pem.parseCertificates(certificatePem).getFirst();
-            TrustStore.findIssuer(certificate, TrustStore.parseAuthorities(domain));
+            List<X509Certificate> chain = Pem.parseCertificates(certificatePem);
+            X509Certificate certificate = chain.getFirst();
+            TrustStore.findAnchor(chain, TrustStore.parseAuthorities(domain));
             return PeerName.readClaim(certificate).domain().equals(domain.getId())
                     && verifySignature(certificate, data, signature);
         } catch (GeneralSecurityException e) {

@@ -65,7 +65,7 @@ final class TlsContexts {
         SslContextBuilder builder = switch (purpose) {
             // Without a trust manager, Netty would load the JDK's CA bundle, although no client is verified.
             case API_SERVER ->
-                SslContextBuilder.forServer(certifiedKey.key(), certifiedKey.certificate())
+                SslContextBuilder.forServer(certifiedKey.key(), certifiedKey.chain())
                         .trustManager(localDomainTrust)
                         .protocols(SslProtocols.TLS_v1_3, SslProtocols.TLS_v1_2)
                         .applicationProtocolConfig(
@@ -76,13 +76,13 @@ final class TlsContexts {
                         .protocols(SslProtocols.TLS_v1_3)
                         .applicationProtocolConfig(createAlpnConfig(ApplicationProtocolNames.HTTP_2));
             case PEER_SERVER ->
-                SslContextBuilder.forServer(certifiedKey.key(), certifiedKey.certificate())
+                SslContextBuilder.forServer(certifiedKey.key(), certifiedKey.chain())
                         .trustManager(anyDomainTrust)
                         .clientAuth(ClientAuth.REQUIRE)
                         .protocols(SslProtocols.TLS_v1_3);
             case PEER_CLIENT ->
                 SslContextBuilder.forClient()
-                        .keyManager(certifiedKey.key(), certifiedKey.certificate())
+                        .keyManager(certifiedKey.key(), certifiedKey.chain())
                         .trustManager(anyDomainTrust)
                         .protocols(SslProtocols.TLS_v1_3);
         };

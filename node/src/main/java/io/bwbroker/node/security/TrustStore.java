@@ -48,13 +48,14 @@ final class TrustStore {
         directoryAuthorities = new Authorities(descriptors, new ConcurrentHashMap<>());
     }
 
-    PeerName authenticate(X509Certificate certificate) throws CertificateException {
+    PeerName authenticate(List<X509Certificate> chain) throws CertificateException {
+        X509Certificate certificate = chain.getFirst();
         ByteString encoding = ByteString.copyFrom(certificate.getEncoded());
         Verification verification = verifications.get(encoding);
         PeerName name = verification == null ? PeerName.readClaim(certificate) : verification.name();
         List<X509Certificate> authorities = getAuthorities(name.domain());
         if (verification == null || !authorities.contains(verification.issuer())) {
-            verification = new Verification(name, findIssuer(certificate, authorities));
+            verification = new Verification(name, findAnchor(chain, authorities));
             if (verifications.size() >= MAX_CACHED_CERTIFICATES) {
                 verifications.clear();
             }
@@ -92,7 +93,27 @@ final class TrustStore {
         return authorities;
     }
 
-    /** Returns the element of {@code authorities} that signed {@code certificate}. Intermediate CAs are not supported. */
+    /**
+     * Returns the element of {@code authorities} to which {@code chain} leads. Each certificate after the node's is a cross-certificate: an earlier
+     * CA has signed it for its successor. It must name the domain, so that no other subordinate of a shared CA can vouch for a node.
+     */
+    static X509Certificate findAnchor(List<X509Certificate> chain, List<X509Certificate> authorities)
+            throws CertificateException {
+        String domainId = PeerName.readClaim(chain.getFirst()).domain();
+        for (int index = 0; ; index++) {
+            try {
+                return findIssuer(chain.get(index), authorities);
+            } catch (CertificateException e) {
+                if (index + 1 >= Math.min(chain.size(), CertifiedKey.MAX_CHAIN_LENGTH)
+                        || !PeerName.readClaim(chain.get(index + 1)).domain().equals(domainId)) {
+                    throw e;
+                }
+                findIssuer(chain.get(index), List.of(chain.get(index + 1)));
+            }
+        }
+    }
+
+    /** Returns the element of {@code authorities} that signed {@code certificate}. */
     static X509Certificate findIssuer(X509Certificate certificate, List<X509Certificate> authorities)
             throws CertificateException {
         GeneralSecurityException lastFailure = null;

@@ -7,8 +7,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.json.ConfigException;
+import io.bwbroker.proto.DomainDescriptor;
+import io.bwbroker.proto.SignedPublication;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslContext;
@@ -26,6 +29,8 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
+import java.util.Objects;
 import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,17 +58,17 @@ class NodeIdentityTest {
 
     @Test
     void acceptsCertificateOnlyUnderCaOfNamedDomain() throws Exception {
-        assertThat(identity.authenticate(local.issueCertificate(1).certificate()))
-                .isEqualTo(new PeerName("a", "a-n1"));
-        assertThat(identity.authenticate(foreign.issueCertificate(0).certificate()))
-                .isEqualTo(new PeerName("b", "b-n0"));
+        assertThat(identity.authenticate(local.issueCertificate(1).chain())).isEqualTo(new PeerName("a", "a-n1"));
+        assertThat(identity.authenticate(foreign.issueCertificate(0).chain())).isEqualTo(new PeerName("b", "b-n0"));
 
         X509Certificate claimsLocalMember =
                 local.withAuthority(foreign.authority()).issueCertificate(1).certificate();
         X509Certificate claimsForeignNode =
                 foreign.withAuthority(local.authority()).issueCertificate(0).certificate();
-        assertThatThrownBy(() -> identity.authenticate(claimsLocalMember)).hasMessageContaining("trusted CA");
-        assertThatThrownBy(() -> identity.authenticate(claimsForeignNode)).hasMessageContaining("trusted CA");
+        assertThatThrownBy(() -> identity.authenticate(List.of(claimsLocalMember)))
+                .hasMessageContaining("trusted CA");
+        assertThatThrownBy(() -> identity.authenticate(List.of(claimsForeignNode)))
+                .hasMessageContaining("trusted CA");
     }
 
     @Test
@@ -73,18 +78,18 @@ class NodeIdentityTest {
         X509Certificate altered =
                 Pem.parseCertificates(new String(encoding, ISO_8859_1)).getFirst();
 
-        assertThatThrownBy(() -> identity.authenticate(altered)).hasMessageContaining("trusted CA");
+        assertThatThrownBy(() -> identity.authenticate(List.of(altered))).hasMessageContaining("trusted CA");
     }
 
     @Test
     void rejectsCachedCertificateAfterItsCaIsRemoved() throws Exception {
         X509Certificate certificate = foreign.issueCertificate(0).certificate();
-        identity.authenticate(certificate);
+        identity.authenticate(List.of(certificate));
 
         identity.setDirectory(createDirectory(
                 foreign.withAuthority(CertificateAuthority.create("b")).createDescriptor()));
 
-        assertThatThrownBy(() -> identity.authenticate(certificate)).isInstanceOf(CertificateException.class);
+        assertThatThrownBy(() -> identity.authenticate(List.of(certificate))).isInstanceOf(CertificateException.class);
     }
 
     @Test
@@ -93,8 +98,8 @@ class NodeIdentityTest {
         identity.setDirectory(createDirectory(
                 rotated.createDescriptor().toBuilder().addCaCertificates("x").build()));
 
-        assertThat(identity.authenticate(rotated.issueCertificate(1).certificate()))
-                .isEqualTo(identity.authenticate(local.issueCertificate(1).certificate()));
+        assertThat(identity.authenticate(rotated.issueCertificate(1).chain()))
+                .isEqualTo(identity.authenticate(local.issueCertificate(1).chain()));
     }
 
     @Test
@@ -104,7 +109,8 @@ class NodeIdentityTest {
                         new PeerName("b", "b-n0"), HOST, Instant.now().minus(Duration.ofDays(731)))
                 .certificate();
 
-        assertThatThrownBy(() -> identity.authenticate(expired)).isInstanceOf(CertificateExpiredException.class);
+        assertThatThrownBy(() -> identity.authenticate(List.of(expired)))
+                .isInstanceOf(CertificateExpiredException.class);
         assertThat(foreign.issueCertificate(0).certificate().getNotBefore())
                 .isBefore(Date.from(Instant.now().minus(Duration.ofDays(30))));
     }
@@ -175,6 +181,56 @@ class NodeIdentityTest {
     }
 
     @Test
+    void followsCrossCertificatesOnlyForwardsAndWithinTheDomain() throws CertificateException {
+        TestDomain second = foreign.withAuthority(CertificateAuthority.create("b"));
+        TestDomain third = foreign.withAuthority(CertificateAuthority.create("b"));
+        X509Certificate toSecond = createCrossCertificate(foreign, second, "b");
+        X509Certificate toThird = createCrossCertificate(second, third, "b");
+        X509Certificate node = third.issueCertificate(0).certificate();
+
+        for (List<X509Certificate> chain : List.of(
+                List.of(node),
+                List.of(node, toSecond),
+                List.of(node, createCrossCertificate(foreign, third, "other")),
+                List.of(node, createCrossCertificate(local, third, "b")),
+                List.of(node, foreign.issueCertificate(0).certificate()))) {
+            assertThatThrownBy(() -> identity.authenticate(chain)).isInstanceOf(CertificateException.class);
+        }
+        assertThat(identity.authenticate(List.of(node, toThird, toSecond)).domain())
+                .isEqualTo("b");
+
+        identity.setDirectory(createDirectory(third.createDescriptor()));
+        List<X509Certificate> retired = List.of(second.issueCertificate(0).certificate(), toSecond);
+        assertThatThrownBy(() -> identity.authenticate(retired)).hasMessageContaining("trusted CA");
+    }
+
+    @Test
+    void signsPublicationsThatOnlyItsOwnAuthorityVerifies() {
+        NodeDescriptorSigner signer = new NodeDescriptorSigner(identity);
+        ByteString content = ByteString.copyFromUtf8("publication");
+        DomainDescriptor replaced =
+                local.withAuthority(CertificateAuthority.create("a")).createDescriptor();
+        SignedPublication signed = Objects.requireNonNull(signer.signPublication(content, local.createDescriptor()));
+
+        assertThat(signer.verifyPublication(signed, local.createDescriptor())).isTrue();
+        assertThat(signer.verifyPublication(signed, replaced)).isFalse();
+        assertThat(signer.signPublication(content, replaced)).isNull();
+        ByteString statementSignature =
+                ByteString.copyFrom(identity.getCertifiedKey().sign(content.toByteArray()));
+        assertThat(List.of(
+                        signed.toBuilder().setContent(content.substring(1)),
+                        signed.toBuilder().setCertificateChain("garbage"),
+                        signed.toBuilder().setSignature(statementSignature)))
+                .noneMatch(altered -> signer.verifyPublication(altered.build(), local.createDescriptor()));
+    }
+
+    private static X509Certificate createCrossCertificate(TestDomain issuer, TestDomain successor, String domainId)
+            throws CertificateException {
+        return Pem.parseCertificates(issuer.authority().issueCrossCertificate(domainId, successor.authority()))
+                .getFirst();
+    }
+
+    @Test
     void verifiesSignatureOnlyForSignersDomainAndData() {
         byte[] data = "statement".getBytes(UTF_8);
         String pem = identity.getCertifiedKey().getCertificatePem();
@@ -204,7 +260,7 @@ class NodeIdentityTest {
                 .issueNodeCertificate("a", nodeId, "broker.example");
 
         assertThat(Files.getPosixFilePermissions(keyFile)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
-        assertThat(identity.authenticate(issued.certificate())).isEqualTo(new PeerName("a", nodeId));
+        assertThat(identity.authenticate(issued.chain())).isEqualTo(new PeerName("a", nodeId));
     }
 
     @ParameterizedTest

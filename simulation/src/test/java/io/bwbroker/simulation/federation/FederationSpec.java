@@ -25,6 +25,7 @@ public final class FederationSpec {
     private final Map<String, DomainDescriptor.Builder> descriptors = new LinkedHashMap<>();
     private final Map<String, DomainConfig.Builder> configs = new LinkedHashMap<>();
     private final Map<String, Set<String>> neighbours = new LinkedHashMap<>();
+    private final Set<String> newcomerIds = new LinkedHashSet<>();
     private final Map<String, Link> links = new LinkedHashMap<>();
 
     /** Returns the domains d0, d1, ... in a line. Link l{i} joins d{i} and d{i+1}, and belongs to d{i+1}. */
@@ -53,7 +54,7 @@ public final class FederationSpec {
                 .setFormatVersion(ConfigValidator.DESCRIPTOR_FORMAT_VERSION)
                 .setId(id)
                 .setCurrency("USD")
-                .addCaCertificates("unused")
+                .addCaCertificates("ca-" + id)
                 .addSites(getSource(id))
                 .addSites(getDestination(id));
         for (int i = 0; i < nodeCount; i++) {
@@ -74,6 +75,12 @@ public final class FederationSpec {
         configs.put(id, config);
         neighbours.put(id, new LinkedHashSet<>());
         return this;
+    }
+
+    /** Adds a domain that starts with only its own descriptor, and whose descriptor no other has. */
+    public FederationSpec addNewcomer(String id, int nodeCount) {
+        newcomerIds.add(id);
+        return addDomain(id, nodeCount);
     }
 
     public FederationSpec addLink(String id, String ownerId, String otherId, long capacityMbps) {
@@ -122,11 +129,20 @@ public final class FederationSpec {
 
     Map<String, DomainConfig> createConfigs() {
         Directory.Builder directoryBuilder = Directory.newBuilder();
-        descriptors.values().forEach(directoryBuilder::addDomains);
+        descriptors.values().stream()
+                .filter(descriptor -> !newcomerIds.contains(descriptor.getId()))
+                .forEach(directoryBuilder::addDomains);
         Directory directory = directoryBuilder.build();
         Map<String, DomainConfig> result = new LinkedHashMap<>();
-        configs.forEach(
-                (id, config) -> result.put(id, config.setDirectory(directory).build()));
+        configs.forEach((id, config) -> result.put(
+                id,
+                config.setDirectory(
+                                newcomerIds.contains(id)
+                                        ? Directory.newBuilder()
+                                                .addDomains(descriptors.get(id))
+                                                .build()
+                                        : directory)
+                        .build()));
         return result;
     }
 

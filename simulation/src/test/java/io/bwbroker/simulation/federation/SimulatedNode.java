@@ -2,6 +2,7 @@ package io.bwbroker.simulation.federation;
 
 import com.google.common.base.Verify;
 import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.DescriptorSigner;
 import io.bwbroker.core.api.DiskSpace;
 import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.core.api.StateMachine;
@@ -21,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** One process of a domain, from its start to its crash: a production {@link Broker} and its state thread. */
@@ -235,6 +238,18 @@ public final class SimulatedNode implements StateMachine, BrokerEnvironment {
                 signal.getType(),
                 byteCount);
         federation.getNetwork().sendSignal(this, domainId, signal);
+    }
+
+    @Override
+    public DescriptorSigner getDescriptorSigner() {
+        return new SimulatedSigner();
+    }
+
+    /** Other events can change the state meanwhile, as they do beside a worker thread. */
+    @Override
+    public <T> void runInBackground(Supplier<T> work, Consumer<T> onResult) {
+        T result = work.get();
+        schedule(PAGE_DURATION_US, () -> onResult.accept(result));
     }
 
     /** Only the transport and the API consume the committed configuration. */

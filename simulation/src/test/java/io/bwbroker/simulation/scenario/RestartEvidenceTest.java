@@ -348,7 +348,7 @@ class RestartEvidenceTest {
                 .getDirectory()
                 .getDomains(2);
         ConfigChange.Builder closingImport = ConfigChange.newBuilder()
-                .setPutDescriptor(descriptor.toBuilder().clearLinks());
+                .setPutDescriptor(descriptor.toBuilder().clearLinks().setSerial(2));
         Snapshot snapshot = scenario.createSnapshot("d1");
         scenario.stop("d2");
         if (isRestored) {

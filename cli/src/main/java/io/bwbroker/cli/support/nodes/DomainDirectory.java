@@ -14,6 +14,11 @@ public record DomainDirectory(Path path) {
         return path.resolve("ca.key");
     }
 
+    /** Has the cross-certificates from the CA back to its predecessors, the latest first. A domain's first CA has none. */
+    public Path getCrossCertificateFile() {
+        return path.resolve("ca-cross.pem");
+    }
+
     public Path getNodeDirectory(String nodeId) {
         return path.resolve("nodes").resolve(nodeId);
     }

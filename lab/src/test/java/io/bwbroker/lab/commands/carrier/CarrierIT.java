@@ -41,7 +41,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Three carriers, run from the unpacked archive, that share only their descriptors. The path is west, core, east. */
+/** Three carriers, run from the unpacked archive, that share only their first descriptors, and only with their neighbours. The path is west, core, east. */
 class CarrierIT {
     private static final List<String> CARRIERS = List.of("west", "core", "east");
     private static final String TERMS = "{pricing: {setup_fee_micros: 100, micros_per_gbps_hour: 0}}";
@@ -123,11 +123,15 @@ class CarrierIT {
         }
         run("east", "carrier add-site studio --mbps 777777");
         run("east", "carrier add-link core-east core east --mbps 777777");
-        for (String carrier : CARRIERS) {
-            distributeDescriptor(carrier);
-        }
+        distributeDescriptor("west", "core");
+        distributeDescriptor("east", "core");
+        distributeDescriptor("core", "west", "east");
         for (String carrier : CARRIERS) {
             awaitSessions(carrier);
+        }
+        Instant deadline = Instant.now().plus(Duration.ofMinutes(2));
+        while (!run("west", "carrier descriptors").matches("(?s).*\\neast +\\d+ +learned +\\[] +\\[].*")) {
+            assertThat(Instant.now()).as("west learns the descriptor of east").isBefore(deadline);
         }
         assertThat(directory.resolve("west/customers/jelvane/cluster.json"))
                 .content()
@@ -169,10 +173,8 @@ class CarrierIT {
         assertFails("core", "carrier certificate activate-ca", "stage-ca");
         run("core", "carrier certificate stage-ca");
         assertFails("core", "carrier certificate retire-ca", "activate-ca");
-        distributeDescriptor("core");
         run("core", "carrier certificate activate-ca");
         run("core", "carrier certificate retire-ca");
-        distributeDescriptor("core");
         assertThat(caFile).content().containsOnlyOnce("BEGIN CERTIFICATE").isNotEqualTo(oldCa);
     }
 
@@ -184,7 +186,6 @@ class CarrierIT {
         assertFails("core", "carrier restart", "not ready");
         run("core", "carrier replace-node core-1 --host 127.1.9.1");
         run("core", "cluster up");
-        distributeDescriptor("core");
         assertThat(run("core", "cluster status")).contains("127.1.9.1", "3 of 3 nodes are ready");
     }
 
@@ -323,14 +324,12 @@ class CarrierIT {
         return new Connection(directory.resolve("west/customers/jelvane"), null).openFederation();
     }
 
-    private void distributeDescriptor(String publisher) throws Exception {
+    private void distributeDescriptor(String publisher, String... importers) throws Exception {
         String descriptor = run(publisher, "carrier descriptor");
         assertThat(descriptor).doesNotContain("PRIVATE", "777777", "micros", "token");
         Files.writeString(directory.resolve(publisher + ".json"), descriptor);
-        for (String carrier : CARRIERS) {
-            if (!carrier.equals(publisher)) {
-                run(carrier, "carrier import " + publisher + ".json");
-            }
+        for (String carrier : importers) {
+            run(carrier, "carrier import " + publisher + ".json");
         }
     }
 
