@@ -141,7 +141,7 @@ class OutageBenchmark:
             source = ["--topology", str(self.directory.parent / "topology.json")]
             arguments = ["topology", "generate", "--domains", str(self.options.domains), "--output", source[1]]
             subprocess.run([self.options.launcher, *arguments], check=True)
-        self.run_command("cluster", "up", *source)
+        self.run_command("cluster", "up", *source, "--base-port", os.environ.get("BASE_PORT", 10000))
 
     def preload_federation(self) -> None:
         for manifest in json.loads((self.directory / "cluster.json").read_text())["domains"]:
@@ -193,20 +193,26 @@ class OutageBenchmark:
         print(f"  link={self.link_id} owner={self.owner_id} existing={existing_count} backups={backup_count}")
 
     @contextmanager
-    def run_kickoff(self) -> Iterator[None]:
-        """Enters its block 2 s into the burst. The burst's feeds lie next year, so that no outage affects them."""
+    def run_kickoff(self) -> Iterator[list[str]]:
+        """Enters its block 2 s into the burst. The burst's feeds lie next year, so that no outage affects them.
+
+        The yielded list receives the printed figures when the burst has ended.
+        """
+        lines: list[str] = []
         arguments = ("--separate-windows", "--rate", self.options.rate, "--duration", self.options.duration)
         with subprocess.Popen(
             self.create_command("bench", *arguments), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
         ) as process:
             assert process.stdout
             next(line for line in process.stdout if line.split()[:3] == ["burst", "2", "s"])
-            yield
+            yield lines
             report = process.stdout.read()
         assert process.returncode == 0, report
         rows = [line.split() for line in report.splitlines()]
-        print("  kickoff", *next(row for row in rows if row and row[0].startswith("rate=")))
-        print("  kickoff p99_ms by second:", *(row[7] for row in rows if len(row) == 10 and row[0].isdigit()))
+        p99s_ms = [row[7] for row in rows if len(row) == 10 and row[0].isdigit()]
+        lines.append(" ".join(["kickoff", *next(row for row in rows if row and row[0].startswith("rate="))]))
+        lines.append(" ".join(["kickoff p99_ms by second:", *p99s_ms]))
+        print(*(f"  {line}" for line in lines), sep="\n")
 
     def list_victims(self) -> list[Node]:
         origin_counts = Counter(get_origin_id(feed["reservation_id"]) for feed in self.templates)
