@@ -15,10 +15,17 @@ import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from datetime import datetime
 from pathlib import Path
 
-from acceptance.bench_outage import KILL_DELAY_S, FeedFollower, OutageBenchmark, call_domain, get_origin_id
+from acceptance.api import DomainClient
+from acceptance.bench_outage import (
+    KILL_DELAY_S,
+    FeedFollower,
+    OutageBenchmark,
+    call_domain,
+    follow_feeds,
+    get_origin_id,
+)
 from acceptance.cluster import LAUNCHER, Node
 from acceptance.times import HOUR_S, format_time, wait_until
 from acceptance.topology import Json
@@ -30,14 +37,28 @@ OUTAGE_DURATION_S = 20 * HOUR_S
 RESTORATION_TIMEOUT_S = 600
 
 
+class RestorationFollower(FeedFollower):
+    """Keeps the times by feed. A reroute onto a link whose outage follows is impaired again, so the last event counts."""
+
+    def __init__(self, domain: DomainClient) -> None:
+        super().__init__(domain, "/v1/events")
+        self.restored_times_s: dict[str, float] = {}
+
+    def record_event(self, event: Json, received_s: float) -> None:
+        feed_id = f"{self.domain.id}/{event['feed_id']}"
+        if event["type"] == "impaired":
+            self.restored_times_s.pop(feed_id, None)
+            self.impaired_times_s.setdefault(feed_id, received_s)
+        elif event["type"] == "restored":
+            self.restored_times_s[feed_id] = received_s
+
+
 class CableCutBenchmark(OutageBenchmark):
     def __init__(self, options: argparse.Namespace, directory: Path) -> None:
         super().__init__(options, directory)
         self.owner_ids_by_link: dict[str, str] = {}
         self.running_feed_ids: set[str] = set()
         self.future_feed_ids: set[str] = set()
-        self.restored_times_s: dict[str, float] = {}
-        self.impaired_times_s: dict[str, float] = {}
 
     def select_links(self) -> None:
         """Selects the busiest links whose loss leaves the federation connected. Their feeds become `templates`."""
@@ -75,9 +96,9 @@ class CableCutBenchmark(OutageBenchmark):
             groups = executor.map(lambda index: self.book_group(index, is_running), range(feed_count // GROUP_SIZE))
             return {feed_id for group in groups for feed_id in group}
 
-    def fill_calendars(self) -> None:
+    def fill_calendars(self, preload_count: int) -> None:
         scale = self.options.scale
-        arguments = ("--preload", round(2_000_000 * scale), "--preload-weekends", 52, "--preload-concurrency", 2000)
+        arguments = ("--preload", preload_count, "--preload-weekends", 52, "--preload-concurrency", 2000)
         self.run_command("bench", *arguments, "--scale", 0.001, "--seed", 2, "--duration", 0)
         self.future_feed_ids = self.book_feeds(round(100_000 * scale), is_running=False)
         self.running_feed_ids = self.book_feeds(round(5000 * scale), is_running=True)
@@ -103,40 +124,34 @@ class CableCutBenchmark(OutageBenchmark):
         response = owner.send_request("PUT", f"/v1/domain/outages/cut-{link_id}", owner.operator_token, body)
         assert response.status == 200, response
 
-    def read_restorations(self, follower: FeedFollower) -> None:
-        """A reroute onto a link whose outage is not declared yet is impaired again, so only a feed's last event counts."""
-        while events := follower.read_events(0):
-            for event in events:
-                feed_id = f"{follower.domain.id}/{event['feed_id']}"
-                if event["type"] == "impaired":
-                    self.restored_times_s.pop(feed_id, None)
-                    self.impaired_times_s.setdefault(feed_id, datetime.fromisoformat(event["time"]).timestamp())
-                elif event["type"] == "restored":
-                    self.restored_times_s[feed_id] = datetime.fromisoformat(event["time"]).timestamp()
-
-    def poll_restorations(self) -> bool:
-        for follower in self.customer_followers:
-            self.read_restorations(follower)
-        return self.running_feed_ids | self.future_feed_ids <= self.restored_times_s.keys()
-
     def cut_cable(self) -> list[str]:
         """Returns the lines of the report."""
-        with ThreadPoolExecutor(LINK_COUNT) as executor:
-            list(executor.map(FeedFollower.skip_events, self.customer_followers))
+        feed_ids = self.running_feed_ids | self.future_feed_ids
+        followers = [RestorationFollower(self.domains[origin_id]) for origin_id in set(map(get_origin_id, feed_ids))]
+        restored_times_s: dict[str, float] = {}
+
+        def poll_restorations() -> bool:
+            restored_times_s.clear()
+            for follower in followers:
+                restored_times_s.update(follower.restored_times_s)
+            return feed_ids <= restored_times_s.keys()
+
+        with follow_feeds(list(followers)), ThreadPoolExecutor(LINK_COUNT) as executor:
             victims = [] if self.options.no_kill else self.list_victims()
             pids = [int(node.pid_file.read_text()) for node in victims]
             initial_terms = self.read_terms()
             with self.run_kickoff() as kickoff_lines:
-                declared_s = time.time()
+                declared_s, start_s = time.monotonic(), time.time()
                 for pid in pids:
                     threading.Timer(KILL_DELAY_S, os.kill, (pid, signal.SIGKILL)).start()
-                list(executor.map(lambda link_id: self.declare_outage(link_id, declared_s), self.owner_ids_by_link))
-        wait_until("every feed is restored", self.poll_restorations, RESTORATION_TIMEOUT_S, interval_s=2)
+                list(executor.map(lambda link_id: self.declare_outage(link_id, start_s), self.owner_ids_by_link))
+            wait_until("every feed is restored", poll_restorations, RESTORATION_TIMEOUT_S, interval_s=1)
+        impaired_times_s = {key: value for follower in followers for key, value in follower.impaired_times_s.items()}
         victim_ids = {node.domain.id for node in victims}
         elected_ids = {domain_id for domain_id, term in self.read_terms().items() if term != initial_terms[domain_id]}
 
-        def format_delays(label: str, feed_ids: set[str], times_s: dict[str, float]) -> str:
-            delays_s = sorted((times_s[feed_id] - declared_s, get_origin_id(feed_id)) for feed_id in feed_ids)
+        def format_delays(label: str, selected_ids: set[str], times_s: dict[str, float]) -> str:
+            delays_s = sorted((times_s[feed_id] - declared_s, get_origin_id(feed_id)) for feed_id in selected_ids)
             return (
                 f"{label} count={len(delays_s)} median_s={delays_s[len(delays_s) // 2][0]:.2f}"
                 f" last_s={delays_s[-1][0]:.2f} last_origin={delays_s[-1][1]}"
@@ -146,10 +161,10 @@ class CableCutBenchmark(OutageBenchmark):
         lines = [
             f"origins={len(origin_counts)} busiest={dict(origin_counts.most_common(3))} killed={sorted(victim_ids)}",
             *kickoff_lines,
-            format_delays("running impaired", self.running_feed_ids, self.impaired_times_s),
-            format_delays("future  impaired", self.future_feed_ids, self.impaired_times_s),
-            format_delays("running restored", self.running_feed_ids, self.restored_times_s),
-            format_delays("future  restored", self.future_feed_ids, self.restored_times_s),
+            format_delays("running impaired", self.running_feed_ids, impaired_times_s),
+            format_delays("future  impaired", self.future_feed_ids, impaired_times_s),
+            format_delays("running restored", self.running_feed_ids, restored_times_s),
+            format_delays("future  restored", self.future_feed_ids, restored_times_s),
         ]
         assert elected_ids == victim_ids, f"elections in {sorted(elected_ids)}: {json.dumps(lines, indent=1)}"
         return lines
@@ -169,9 +184,11 @@ def run_benchmark() -> None:
     parser.add_argument("--domains", type=int, help="default: those of the preset jelvane")
     parser.add_argument("--duration", type=int, default=30, help="seconds of the kickoff (%(default)s)")
     parser.add_argument("--no-kill", action="store_true", help="kill no leader")
+    parser.add_argument("--preload", type=int, help="the other reservations, in place of the scaled count")
     parser.add_argument("--launcher", default=LAUNCHER, help="the bwbroker command")
     options = parser.parse_args()
     options.rate = round(3000 * options.scale)
+    preload_count = round(2_000_000 * options.scale) if options.preload is None else options.preload
     options.preload = 0
     with tempfile.TemporaryDirectory() as work_directory, ExitStack() as cleanup:
         benchmark = CableCutBenchmark(options, Path(work_directory) / "federation")
@@ -179,7 +196,7 @@ def run_benchmark() -> None:
         benchmark.start_federation()
         benchmark.preload_federation()
         benchmark.select_links()
-        benchmark.fill_calendars()
+        benchmark.fill_calendars(preload_count)
         lines = benchmark.cut_cable()
         try:
             benchmark.run_command("cluster", "up")

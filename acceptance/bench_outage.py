@@ -80,13 +80,16 @@ class FeedFollower:
             received_s = time.monotonic()
             self.event_count += len(events)
             for event in events:
-                reservation_id = f"{self.domain.id}/{CUSTOMER}/{event.get('request_id')}"
-                if event["type"] == "impaired":
-                    self.impaired_times_s[reservation_id] = received_s
-                elif event["type"] == "replaced":
-                    self.outcomes[reservation_id] = (received_s, "replaced")
-                elif event["type"] == "refused" and event["request_id"].startswith("reroute-"):
-                    self.refusals.append((received_s, event["request_id"]))
+                self.record_event(event, received_s)
+
+    def record_event(self, event: Json, received_s: float) -> None:
+        reservation_id = f"{self.domain.id}/{CUSTOMER}/{event.get('request_id')}"
+        if event["type"] == "impaired":
+            self.impaired_times_s[reservation_id] = received_s
+        elif event["type"] == "replaced":
+            self.outcomes[reservation_id] = (received_s, "replaced")
+        elif event["type"] == "refused" and event["request_id"].startswith("reroute-"):
+            self.refusals.append((received_s, event["request_id"]))
 
     def resolve_refusals(self, transient_counts: Counter[str]) -> None:
         """Reads each refused replacement, because only its document has the reason and the replaced reservation."""

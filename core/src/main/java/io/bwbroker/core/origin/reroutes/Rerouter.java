@@ -1,6 +1,5 @@
 package io.bwbroker.core.origin.reroutes;
 
-import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
@@ -9,8 +8,6 @@ import io.bwbroker.core.model.feed.FeedPlanner;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.HealthReport;
 import io.bwbroker.core.model.feed.Reservations;
-import io.bwbroker.core.model.ledger.History;
-import io.bwbroker.core.model.ledger.Page;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.origin.attempts.Sequences;
@@ -41,15 +38,12 @@ import io.bwbroker.proto.FeedRecord;
 import io.bwbroker.proto.FeedWatch;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -73,6 +67,31 @@ public final class Rerouter {
 
     private record OpenReroute(FeedPlanner planner, Reservation old, Transaction transaction) {}
 
+    private final class QueueListener implements RerouteQueue.Listener {
+        @Override
+        public void onPassStarted() {
+            failures.startPass();
+        }
+
+        @Override
+        public void onWatchFound() {
+            scheduleTick();
+        }
+
+        @Override
+        public void onPageQueued() {
+            drainQueue();
+        }
+
+        @Override
+        public boolean needsVisit(FeedState stored) {
+            return stored.feed().getPendingReleasesCount() > 0
+                    || hasChanged(stored)
+                    || !listEnded(stored).isEmpty()
+                    || findCandidate(stored, Set.of()) != null;
+        }
+    }
+
     private final LeaderLog log;
     private final Scheduler scheduler;
     private final ClockGuard clockGuard;
@@ -87,10 +106,7 @@ public final class Rerouter {
     private final OpenOperations operations;
     private final Feeds feeds;
     private final BooleanSupplier operating;
-    /** A row is empty if its feed is not due. */
-    private final Sweep<Optional<FeedState>> sweep;
-    /** The rest of one page, as it was stored. */
-    private final Deque<FeedState> page = new ArrayDeque<>();
+    private final RerouteQueue queue;
 
     private final Map<FeedWatch, Long> startTimesMs = new HashMap<>();
     /** The feeds that wait for the window toward their destination. */
@@ -99,9 +115,8 @@ public final class Rerouter {
     private final Map<String, OpenReroute> openReroutes = new LinkedHashMap<>();
 
     private final RerouteFailures failures = new RerouteFailures();
-    private boolean sweeping;
-    /** Whether this pass may have missed a running feed. It then leaves the scheduled ones to the next pass, which follows at once. */
-    private boolean runningFeedWaits;
+    /** The feeds since the last pause. One that needs no reroute leaves the window at once, so that does not bound a turn. */
+    private int batchCount;
 
     private boolean tickScheduled;
 
@@ -134,20 +149,15 @@ public final class Rerouter {
         this.operations = operations;
         this.feeds = feeds;
         this.operating = operating;
-        this.sweep = new Sweep<>(reader, this::createPageReader, this::visitRow);
-        sweep.setCompletionListener(() -> sweeping = false);
+        this.queue = new RerouteQueue(reader, feeds::getNowS, new QueueListener());
         feeds.setWatchListener(this::scheduleTick);
-        resumer.addResumeListener(sweep::start);
+        resumer.addResumeListener(queue::startPass);
     }
 
     /** Acts on a new outage of {@code feed} without waiting for the next pass. */
     void startReroute(FeedState feed) {
-        if (startTimesMs.size() < WINDOW_SIZE) {
-            startFeed(feed);
-        } else {
-            runningFeedWaits |= hasStarted(feed);
-            sweep.start();
-        }
+        queue.addNoticedFeed(feed);
+        drainQueue();
     }
 
     private void scheduleTick() {
@@ -166,65 +176,39 @@ public final class Rerouter {
                 .filter(open -> !open.transaction.isDecided()
                         && scheduler.getMonotonicMs() - open.transaction.getStartMs() >= PASS_INTERVAL_MS / 2)
                 .forEach(open -> failures.addStall(open.planner, open.old));
-        drainPage();
-        if (sweeping) {
+        drainQueue();
+        if (!queue.repeatPass()) {
             scheduleTick();
-        } else {
-            sweep.start();
         }
     }
 
-    private Sweep.PageReader<Optional<FeedState>> createPageReader() {
-        sweeping = true;
-        runningFeedWaits = false;
-        failures.startPass();
-        long nowS = feeds.getNowS();
-        return (history, cursor) -> readPage(history, cursor, nowS);
-    }
-
-    private static Page<Optional<FeedState>> readPage(History history, ByteString cursor, long nowS) {
-        Page<FeedWatch> watches = history.listPage(
-                StoreKeys.Table.FEED_WATCH, FeedWatch.parser(), StoreKeys::createWatchKey, cursor, Sweep.PAGE_SIZE);
-        return new Page<>(
-                watches.rows().stream()
-                        .map(watch -> Optional.ofNullable(
-                                watch.getDueS() > nowS
-                                        ? null
-                                        : FeedState.findStored(
-                                                history.view()::get, watch.getCustomer(), watch.getFeedId())))
-                        .toList(),
-                watches.nextCursor());
-    }
-
-    private void visitRow(Optional<FeedState> row) {
-        scheduleTick();
-        row.ifPresent(feed -> {
-            if (page.isEmpty()) {
-                sweep.suspend();
-                scheduler.enqueue(this::drainPage);
+    private void drainQueue() {
+        while (batchCount < Sweep.PAGE_SIZE) {
+            FeedWatch next = queue.pollFeed(this::fitsWindow);
+            if (next == null) {
+                return;
             }
-            page.add(feed);
-        });
-    }
-
-    private void drainPage() {
-        while (!page.isEmpty() && startTimesMs.size() < WINDOW_SIZE) {
-            FeedState feed = page.remove();
-            if (page.isEmpty()) {
-                sweep.resume();
+            if (++batchCount == Sweep.PAGE_SIZE) {
+                scheduler.schedule(0, () -> {
+                    batchCount = 0;
+                    drainQueue();
+                });
             }
-            if ((!runningFeedWaits || hasStarted(feed))
-                    && (feed.feed().getPendingReleasesCount() > 0
-                            || hasChanged(feed)
-                            || !listEnded(feed).isEmpty()
-                            || findCandidate(feed, Set.of()) != null)) {
-                startFeed(feed);
-            }
+            startFeed(next);
         }
     }
 
-    private void startFeed(FeedState feed) {
-        FeedWatch watch = feed.feed().getWatch().toBuilder().clearDueS().build();
+    /** The future feeds in progress may wait for a failover elsewhere, so they take nothing from the window of the imminent ones. */
+    private boolean fitsWindow(FeedWatch watch) {
+        return startTimesMs.size() < WINDOW_SIZE
+                || (queue.isImminent(watch)
+                        && startTimesMs.keySet().stream()
+                                        .filter(queue::isImminent)
+                                        .count()
+                                < WINDOW_SIZE);
+    }
+
+    private void startFeed(FeedWatch watch) {
         if (operating.getAsBoolean()
                 && feeds.isIndexed()
                 && environment.getMajorityTimeMs().isPresent()
@@ -393,7 +377,7 @@ public final class Rerouter {
             releaseEnded(listEnded(feed));
         }
         startTimesMs.remove(watch);
-        scheduler.enqueue(this::drainPage);
+        scheduler.enqueue(this::drainQueue);
     }
 
     /** Leaves {@code ended}, which are of one feed, to {@link PendingReleases}. */
@@ -478,10 +462,6 @@ public final class Rerouter {
                         && !failures.mustFail(planner, old))
                 .findFirst()
                 .orElse(null);
-    }
-
-    private boolean hasStarted(FeedState feed) {
-        return feed.getIntent().getStartS() <= feeds.getNowS();
     }
 
     private boolean hasChanged(FeedState feed) {
