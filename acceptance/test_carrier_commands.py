@@ -1,10 +1,11 @@
 """The carrier's commands after an interruption, and during a recovery."""
 
+import time
 import unittest
 
 from acceptance.cluster import Cluster, pause_nodes
 from acceptance.operator_calls import call_operator
-from acceptance.times import wait_until
+from acceptance.times import HOUR_S, format_time, wait_until
 from acceptance.topologies import create_topology
 from acceptance.topology import create_domain, create_link
 
@@ -40,6 +41,29 @@ class CarrierCommandTest(unittest.TestCase):
         self.run_carrier(0, *arguments)
 
         self.assertEqual(manifest_file.read_text(), expected_manifest)
+
+    def test_outage_of_a_risk_group(self):
+        for link_id in ("north", "south"):
+            link = {"a": "a", "b": "b", "capacity_mbps": 10_000, "risk_groups": ["cable"]}
+            self.assertEqual(call_operator(self.domain, "PUT", f"links/{link_id}", link).status, 200)
+        interval = {"start": format_time(time.time()), "end": format_time(time.time() + HOUR_S)}
+
+        output = self.run_carrier(0, "outage", "add", "cut", "--risk-group", "cable", "--end", interval["end"])
+
+        self.assertIn("cable (north, south) is out", output)
+        self.assertEqual(
+            [(outage["id"], outage["link"], outage["risk_group"]) for outage in self.list_outages()],
+            [("cut", "north", "cable"), ("cut", "south", "cable")],
+        )
+        for subject in ({"risk_group": "duct"}, {"risk_group": ""}, {"risk_group": "cable", "link": "north"}):
+            response = call_operator(self.domain, "PUT", "outages/other", subject | interval)
+            self.assertEqual(response.status, 400, response.text)
+            self.assertIn("risk_group", response.text)
+        self.run_carrier(0, "outage", "remove", "cut")
+        self.assertEqual(self.list_outages(), [])
+
+    def list_outages(self):
+        return call_operator(self.domain, "GET", "outages").body["outages"]
 
     def test_statement_fails_until_the_records_are_recovered(self):
         backup_file = self.cluster.work_directory / "backup"

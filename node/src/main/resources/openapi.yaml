@@ -922,7 +922,7 @@ paths:
     put:
       operationId: putOutage
       tags: [operator]
-      summary: Take a link out of service for an interval, whatever is booked
+      summary: Take a link, or all own links of a risk group, out of service for an interval, whatever is booked
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/OutageRequest"}}}
@@ -1865,21 +1865,26 @@ components:
     OutageRequest:
       type: object
       additionalProperties: false
-      required: [link, start, end]
+      description: It has either link or risk_group.
+      required: [start, end]
       properties:
         link: {type: string}
+        risk_group: {type: string, description: "All links that this domain owns in that group at the time of the call."}
         start: {$ref: "#/components/schemas/RequestTime"}
         end: {$ref: "#/components/schemas/RequestTime"}
     Outage:
       type: object
       additionalProperties: true
-      required: [id, link, start, end]
+      description: The list of outages has one element for each link of a risk group. Elsewhere such an outage has links in place of link.
+      required: [id, start, end]
       properties:
         id: {type: string}
         link: {type: string}
+        risk_group: {type: string}
+        links: {type: array, items: {type: string}}
         start: {$ref: "#/components/schemas/Time"}
         end: {$ref: "#/components/schemas/Time"}
-        affected: {type: array, items: {$ref: "#/components/schemas/Allocation"}, description: "In no particular order. Absent in the list of outages."}
+        affected: {type: array, items: {$ref: "#/components/schemas/Allocation"}, description: "In the order of their start. Absent in the list of outages."}
     OutageList:
       type: object
       additionalProperties: true

@@ -84,7 +84,7 @@ public interface BrokerService {
     /** Replies with the events after {@code afterSeq} of a customer, or of the operators if {@code feed} is empty. It waits for one, for at most 3 s. */
     void listEvents(String feed, long afterSeq, long waitMs, Consumer<Reply<List<Event>>> callback);
 
-    /** Accepts {@code outage}, which has no serial, whatever is booked. */
+    /** Accepts {@code outage}, which has a link or a risk group and no serial, whatever is booked. */
     void putOutage(String actor, Outage outage, Consumer<Reply<Outage>> callback);
 
     void getOutage(String id, Consumer<Reply<Outage>> callback);

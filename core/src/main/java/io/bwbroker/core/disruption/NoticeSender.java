@@ -351,14 +351,15 @@ public final class NoticeSender {
         }
     }
 
-    /** Returns this domain's other outages with the ID of {@code disruption}. */
+    /** Returns the outages of this domain's other declarations with the ID of {@code disruption}. */
     private Stream<Outage> streamOtherVersions(Disruption disruption) {
         List<Outage> outages = state.getConfig().getMessage().getOutagesList();
         return outages.stream()
                 .filter(own -> own.getSerial() == disruption.getSerial()
                         && own.getLink().equals(disruption.getLink()))
                 .flatMap(own -> outages.stream()
-                        .filter(other -> other.getId().equals(own.getId()) && other.getSerial() != own.getSerial()));
+                        .filter(other -> other.getId().equals(own.getId())
+                                && Disruptions.getDeclarationSerial(other) != Disruptions.getDeclarationSerial(own)));
     }
 
     static Signal.Builder createSignal(Signal.Type type, LocalAttempt local, Disruption disruption) {

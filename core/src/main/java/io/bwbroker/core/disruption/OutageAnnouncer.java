@@ -38,7 +38,7 @@ final class OutageAnnouncer {
 
         Announcement(Task task) {
             this.task = task;
-            LinkQuery query = LinkQuery.fromOutages(List.of(task.outage));
+            LinkQuery query = LinkQuery.fromOutage(task.outage);
             boolean isImminent = task.outage.getStartS() < imminentEndS && !isOver();
             if (isImminent && imminentEndS < task.outage.getEndS()) {
                 parts = List.of(

@@ -1,29 +1,33 @@
 package io.bwbroker.core.disruption;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Lists;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.config.ConfigValidator;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.ConfigChanges;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Outage;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Declares and withdraws the outages of this domain's links, and has the origins of the affected reservations told. */
 public final class OutageHandler {
 
-    /** The actor of the change that removes a withdrawn outage. */
+    /** The actor of the change that removes a withdrawn or expired outage. */
     private static final String SYSTEM_ACTOR = "bwbroker";
 
     /** A restored origin is told of at most this many withdrawn outages, the latest ones. */
@@ -35,6 +39,7 @@ public final class OutageHandler {
     private final ClockGuard clockGuard;
     private final ConfigChanges configChanges;
     private final OutageAnnouncer announcer;
+    private final OutageExpiry expiry;
     private final Set<String> repeatingOriginIds = new HashSet<>();
 
     public OutageHandler(
@@ -51,6 +56,7 @@ public final class OutageHandler {
         this.configChanges = configChanges;
         this.announcer =
                 new OutageAnnouncer(state, reader, notices, environment::getDomainTimeMs, this::removeIfWithdrawn);
+        this.expiry = new OutageExpiry(state, reader, this::getPastEndS, this::removeOutage);
     }
 
     /**
@@ -58,14 +64,18 @@ public final class OutageHandler {
      * credits one that has ended over a day ago. A withdrawn one leaves the configuration only after its announcement.
      */
     public void resumeAnnouncements() {
-        // No later pass would announce an outage that clocks which are ahead have skipped.
-        long minEndS = Math.min(environment.getDomainTimeMs(), clockGuard.getVerifiedMs()) / 1000
-                - Disruptions.MAX_BACKDATING_S;
+        long minEndS = getPastEndS() - Disruptions.MAX_BACKDATING_S;
         announcer.announce(
                 state.getConfig().getMessage().getOutagesList().stream()
                         .filter(outage -> outage.hasWithdrawnAtS() || outage.getEndS() > minEndS)
                         .toList(),
                 "");
+        expiry.checkOutages();
+    }
+
+    /** No later pass would announce an outage that clocks which are ahead have skipped or removed. */
+    private long getPastEndS() {
+        return Math.min(environment.getDomainTimeMs(), clockGuard.getVerifiedMs()) / 1000;
     }
 
     /** A replacement that adds no load is admitted during an outage, whose sweep may have ended before {@code hold} was placed. */
@@ -94,50 +104,97 @@ public final class OutageHandler {
         return List.copyOf(outages);
     }
 
-    /** An outage with the same ID and other values is withdrawn. */
+    /** {@code request} has a link or a risk group. A declaration with the same ID and other values or links is withdrawn. */
     public void putOutage(String actor, Outage request, PendingCall<Outage> call) {
-        Outage existing = findOutage(request.getId());
-        if (existing != null
-                && existing.toBuilder().clearSerial().clearDeclaredAtS().build().equals(request)) {
-            getOutage(request.getId(), call);
-            return;
-        }
-        Outage outage = request.toBuilder()
-                .setSerial(configChanges.createOutageSerial())
-                .setDeclaredAtS(environment.getDomainTimeMs() / 1000)
-                .build();
-        reader.log().appendAtomically(() -> {
-            configChanges.append(
-                    actor, ConfigChange.newBuilder().setPutOutage(outage).build());
-            if (existing != null) {
-                appendWithdrawal(actor, existing);
+        List<Outage> requested = listLinks(request).stream()
+                .map(linkId -> request.toBuilder().setLink(linkId).build())
+                .toList();
+        List<Outage> existing = listDeclared(request.getId());
+        if (!Set.copyOf(Lists.transform(existing, OutageHandler::getRequest)).equals(Set.copyOf(requested))) {
+            long firstSerial = configChanges.createOutageSerial();
+            long nowS = environment.getDomainTimeMs() / 1000;
+            List<Outage> changes = new ArrayList<>();
+            for (Outage outage : requested) {
+                changes.add(outage.toBuilder()
+                        .setSerial(firstSerial + changes.size())
+                        .setFirstSerial(request.getRiskGroup().isEmpty() ? 0 : firstSerial)
+                        .setDeclaredAtS(nowS)
+                        .build());
             }
-        });
-        announcer.announce(List.of(outage), "");
+            changes.addAll(listWithdrawals(existing));
+            appendOutages(actor, changes);
+            expiry.checkOutages();
+        }
         getOutage(request.getId(), call);
     }
 
+    /** The outage of a risk group has {@code links} in place of {@code link}. */
     public void getOutage(String id, PendingCall<Outage> call) {
-        call.completeAfterBarrier(new Reply.Success<>(getExisting(id)));
+        List<Outage> outages = getExisting(id);
+        Outage.Builder answer = outages.getFirst().toBuilder();
+        if (!answer.getRiskGroup().isEmpty()) {
+            answer.clearLink().addAllLinks(Lists.transform(outages, Outage::getLink));
+        }
+        call.completeAfterBarrier(new Reply.Success<>(answer.build()));
     }
 
     public void withdrawOutage(String actor, String id, PendingCall<Boolean> call) {
-        appendWithdrawal(actor, getExisting(id));
+        appendOutages(actor, listWithdrawals(getExisting(id)));
         call.completeAfterBarrier(new Reply.Success<>(true));
     }
 
-    private void appendWithdrawal(String actor, Outage outage) {
-        Outage withdrawn = outage.toBuilder()
-                .setWithdrawnAtS(environment.getDomainTimeMs() / 1000)
+    private List<String> listLinks(Outage request) {
+        if (request.getRiskGroup().isEmpty()) {
+            return List.of(request.getLink());
+        }
+        Topology topology = state.getConfig().getTopology();
+        List<String> linkIds = topology.listOwnedLinks(state.getDomainId()).stream()
+                .filter(linkId -> topology.listRiskGroups(linkId).contains(request.getRiskGroup()))
+                .toList();
+        if (linkIds.isEmpty()) {
+            throw new InvalidInputException(
+                    "risk_group", "this domain owns no link in the risk group " + request.getRiskGroup());
+        }
+        return linkIds;
+    }
+
+    private static Outage getRequest(Outage declared) {
+        return declared.toBuilder()
+                .clearSerial()
+                .clearFirstSerial()
+                .clearDeclaredAtS()
                 .build();
-        configChanges.append(
-                actor, ConfigChange.newBuilder().setPutOutage(withdrawn).build());
-        announcer.announce(List.of(withdrawn), "");
+    }
+
+    private List<Outage> listWithdrawals(List<Outage> outages) {
+        long nowS = environment.getDomainTimeMs() / 1000;
+        return outages.stream()
+                .map(outage -> outage.toBuilder().setWithdrawnAtS(nowS).build())
+                .toList();
+    }
+
+    /** Appends all of {@code outages} in one log entry, or none. */
+    private void appendOutages(String actor, List<Outage> outages) {
+        List<ConfigChange> changes = outages.stream()
+                .map(outage -> ConfigChange.newBuilder().setPutOutage(outage).build())
+                .toList();
+        // An appended change stays if a later one is invalid.
+        DomainConfig config = state.getConfig().getMessage();
+        for (ConfigChange change : changes) {
+            config = ConfigValidator.validateChange(state.getDomainId(), config, change);
+        }
+        reader.log().appendAtomically(() -> changes.forEach(change -> configChanges.append(actor, change)));
+        announcer.announce(outages, "");
     }
 
     private void removeIfWithdrawn(Outage outage) {
-        if (outage.hasWithdrawnAtS()
-                && state.getConfig().getMessage().getOutagesList().contains(outage)) {
+        if (outage.hasWithdrawnAtS()) {
+            removeOutage(outage);
+        }
+    }
+
+    private void removeOutage(Outage outage) {
+        if (state.getConfig().getMessage().getOutagesList().contains(outage)) {
             configChanges.append(
                     SYSTEM_ACTOR,
                     ConfigChange.newBuilder()
@@ -146,18 +203,17 @@ public final class OutageHandler {
         }
     }
 
-    private @Nullable Outage findOutage(String id) {
+    private List<Outage> listDeclared(String id) {
         return state.getConfig().getMessage().getOutagesList().stream()
                 .filter(outage -> outage.getId().equals(id) && !outage.hasWithdrawnAtS())
-                .findFirst()
-                .orElse(null);
+                .toList();
     }
 
-    private Outage getExisting(String id) {
-        Outage outage = findOutage(id);
-        if (outage == null) {
+    private List<Outage> getExisting(String id) {
+        List<Outage> outages = listDeclared(id);
+        if (outages.isEmpty()) {
             throw new InvalidInputException(Reply.Kind.NOT_FOUND, "id", "this domain has no outage " + id);
         }
-        return outage;
+        return outages;
     }
 }

@@ -8,6 +8,7 @@ import io.bwbroker.core.model.feed.DepositedRows;
 import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Adjustments;
+import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.origin.feeds.OutageEventRebuilder;
@@ -305,12 +306,16 @@ record DepositImporter(
                 .filter(other -> other.getId().equals(outage.getId()) && !other.hasWithdrawnAtS())
                 .sorted(Comparator.comparingLong(Outage::getSerial))
                 .toList();
-        for (int i = 1; i < declarations.size(); i++) {
-            configChanges.appendRecoveredOutage(
-                    entry.getActor(),
-                    declarations.get(i - 1).toBuilder()
-                            .setWithdrawnAtS(declarations.get(i).getDeclaredAtS())
-                            .build());
+        for (Outage earlier : declarations) {
+            declarations.stream()
+                    .filter(later ->
+                            Disruptions.getDeclarationSerial(later) > Disruptions.getDeclarationSerial(earlier))
+                    .findFirst()
+                    .ifPresent(later -> configChanges.appendRecoveredOutage(
+                            entry.getActor(),
+                            earlier.toBuilder()
+                                    .setWithdrawnAtS(later.getDeclaredAtS())
+                                    .build()));
         }
     }
 

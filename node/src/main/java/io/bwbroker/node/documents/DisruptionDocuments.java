@@ -21,10 +21,18 @@ public final class DisruptionDocuments {
     private DisruptionDocuments() {}
 
     public static Outage parseOutage(String id, byte[] bytes) {
-        JsonReader body = JsonReader.parseBody(bytes, List.of("link", "start", "end"));
+        JsonReader body = JsonReader.parseBody(bytes, List.of("link", "risk_group", "start", "end"));
+        JsonReader riskGroup = body.getField("risk_group");
+        if (riskGroup.isPresent() && body.getField("link").isPresent()) {
+            throw riskGroup.createError("must not be given together with link");
+        }
+        if (riskGroup.isPresent() && riskGroup.getString().isEmpty()) {
+            throw riskGroup.createError("must not be empty");
+        }
         return Outage.newBuilder()
                 .setId(id)
-                .setLink(body.getField("link").getString())
+                .setLink(riskGroup.isPresent() ? "" : body.getField("link").getString())
+                .setRiskGroup(riskGroup.getStringOrDefault(""))
                 .setStartS(body.getField("start").getTimeS())
                 .setEndS(body.getField("end").getTimeS())
                 .build();
@@ -38,7 +46,11 @@ public final class DisruptionDocuments {
 
     public static void writeOutage(JsonGenerator json, Outage outage) throws IOException {
         json.writeStringField("id", outage.getId());
-        json.writeStringField("link", outage.getLink());
+        Json.writeUnlessEmpty(json, "link", outage.getLink());
+        Json.writeUnlessEmpty(json, "risk_group", outage.getRiskGroup());
+        if (outage.getLinksCount() > 0) {
+            Json.writeStrings(json, "links", outage.getLinksList());
+        }
         Json.writeTime(json, "start", outage.getStartS());
         Json.writeTime(json, "end", outage.getEndS());
     }

@@ -588,9 +588,14 @@ public final class DomainModel {
 
     /** Requires that a change of an outage withdraws the earlier one in the same entry. */
     void checkOutageIds() {
-        Set<String> outageIds = new HashSet<>();
+        Map<String, Long> serialsById = new HashMap<>();
         for (Outage outage : config.getOutagesList()) {
-            verify(outage.hasWithdrawnAtS() || outageIds.add(outage.getId()), "%s has a second %s", id, outage);
+            long serial = outage.getRiskGroup().isEmpty() ? outage.getSerial() : outage.getFirstSerial();
+            verify(
+                    outage.hasWithdrawnAtS() || serialsById.computeIfAbsent(outage.getId(), _ -> serial) == serial,
+                    "%s has a second %s",
+                    id,
+                    outage);
         }
     }
 

@@ -47,6 +47,38 @@ class OutageChangeTest {
     }
 
     @Test
+    void endedOutageIsRemovedOnceNoReservationDependsOnIt() {
+        WriteOffScenario chain = new WriteOffScenario();
+        chain.reserve("feed", chain.createRequest(0).setDurationS(9 * 86_400));
+        long nowS = chain.getNowS();
+        chain.declareOutage("d3", "unused", "out", nowS, nowS + 60);
+        chain.declareOutage("d3", "used", "d3-destination", nowS, nowS + 60);
+        chain.declareOutage("d3", "planned", "out", nowS + 30 * 86_400, nowS + 31 * 86_400);
+
+        chain.base.runForMs(6 * 86_400_000L);
+        assertThat(chain.listOutages("d3")).hasSize(3);
+        chain.base.runForMs(2 * 86_400_000L);
+        assertThat(chain.listOutages("d3")).extracting(Outage::getId).containsExactly("used", "planned");
+        chain.base.runForMs(2 * 86_400_000L);
+
+        assertThat(chain.listOutages("d3")).extracting(Outage::getId).containsExactly("planned");
+        assertThat(chain.listCredits("d3", "feed")).hasSize(1);
+    }
+
+    @Test
+    void clocksThatAreAheadRemoveNoOutage() {
+        WriteOffScenario chain = new WriteOffScenario();
+        chain.declareOutage("d3", "cut", "out", chain.getNowS(), chain.getNowS() + 600);
+
+        chain.base.federation.getDomain("d3").setAllClockOffsetsMs(30 * 86_400_000L);
+        chain.base.runForMs(1_000);
+        chain.base.getGroup("d3").electLeader(0);
+        chain.base.runForMs(5_000);
+
+        assertThat(chain.listOutages("d3")).hasSize(1);
+    }
+
+    @Test
     void newLeaderWhoseClocksAreAheadAnnouncesAnOutage() {
         WriteOffScenario chain = new WriteOffScenario();
         chain.reserve("feed", chain.createRequest(-600));

@@ -113,6 +113,16 @@ final class WriteOffScenario {
                 .getValue();
     }
 
+    List<Outage> listOutages(String domainId) {
+        return base.federation
+                .getDomain(domainId)
+                .getLeader()
+                .getBroker()
+                .getLocalView()
+                .getConfig()
+                .getOutagesList();
+    }
+
     /** Runs until the brokers are idle or wait. */
     <T> ClientCall<T> startCall(String domainId, BiConsumer<BrokerService, Consumer<Reply<T>>> action) {
         ClientCall<T> call =

@@ -206,6 +206,11 @@ public final class Disruptions {
                 && allocation.getLinksList().contains(outage.getLink());
     }
 
+    /** Returns what identifies the declaration of {@code outage}. The outages of one risk group share it. */
+    public static long getDeclarationSerial(Outage outage) {
+        return outage.getRiskGroup().isEmpty() ? outage.getSerial() : outage.getFirstSerial();
+    }
+
     /** Returns when {@code outage} ends, or has ended by its withdrawal. */
     public static long getEndS(Outage outage) {
         return outage.hasWithdrawnAtS()

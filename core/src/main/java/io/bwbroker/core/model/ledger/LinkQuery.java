@@ -5,18 +5,19 @@ import com.google.errorprone.annotations.Immutable;
 import io.bwbroker.core.model.codec.Load;
 import io.bwbroker.proto.Outage;
 import java.util.Collections;
-import java.util.List;
 
 /** Selects the allocations on any of {@code linkIds} that start in {@code [minStartS, startsBeforeS)} and end after {@code endsAfterS}. */
 @Immutable
 public record LinkQuery(ImmutableSet<String> linkIds, long minStartS, long startsBeforeS, long endsAfterS) {
-    /** Selects what {@link Disruptions#isAffected} accepts for one of {@code outages}, which all have the same interval. */
-    public static LinkQuery fromOutages(List<Outage> outages) {
+    /** Selects what {@link Disruptions#isAffected} accepts for {@code outage}, or for any of its {@code links}. */
+    public static LinkQuery fromOutage(Outage outage) {
         return new LinkQuery(
-                outages.stream().map(Outage::getLink).collect(ImmutableSet.toImmutableSet()),
+                outage.getLinksCount() > 0
+                        ? ImmutableSet.copyOf(outage.getLinksList())
+                        : ImmutableSet.of(outage.getLink()),
                 Long.MIN_VALUE,
-                outages.getFirst().getEndS(),
-                outages.getFirst().getStartS());
+                outage.getEndS(),
+                outage.getStartS());
     }
 
     /** Returns the part of this query whose starts are in {@code [fromS, toS)}. */

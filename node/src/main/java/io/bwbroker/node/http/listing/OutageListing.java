@@ -11,7 +11,6 @@ import io.bwbroker.node.json.Json;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Outage;
 import java.io.IOException;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** Writes an outage with the allocations that it affects. */
@@ -34,7 +33,7 @@ public final class OutageListing implements ChunkSource {
             DisruptionDocuments.writeOutage(json, outage);
             json.writeArrayFieldStart("affected");
         }
-        Page<Hold> page = history.listLinkHolds(cursor, LinkQuery.fromOutages(List.of(outage)), MAX_COUNT_PER_CHUNK);
+        Page<Hold> page = history.listLinkHolds(cursor, LinkQuery.fromOutage(outage), MAX_COUNT_PER_CHUNK);
         for (Hold hold : page.rows()) {
             Json.writeObject(json, hold.getAllocation(), RecordDocuments::writeAllocation);
         }
