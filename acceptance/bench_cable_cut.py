@@ -1,6 +1,7 @@
-"""Ten links with 5,000 running and 100,000 future feeds fail 2 s into a kickoff of 3,000 setups/s, and three leaders are killed.
+"""Ten links with 5,000 running and 100,000 future feeds fail during a kickoff, and three leaders are killed.
 
-2 million other reservations are booked over twelve months. --scale multiplies the counts and the rate.
+The kickoff has 3,000 setups/s, and 2 million other reservations are booked over twelve months.
+--scale multiplies the counts and the rate.
 It fails on an error, a violation, an unprovoked election, or a feed that is not restored. Times are only reported.
 """
 
@@ -38,7 +39,7 @@ RESTORATION_TIMEOUT_S = 600
 
 
 class RestorationFollower(FeedFollower):
-    """Keeps the times by feed. A reroute onto a link whose outage follows is impaired again, so the last event counts."""
+    """Keeps the times by feed. A reroute can be impaired again, so the last event counts."""
 
     def __init__(self, domain: DomainClient) -> None:
         super().__init__(domain, "/v1/events")
@@ -173,7 +174,8 @@ class CableCutBenchmark(OutageBenchmark):
 def count_connected(links: list[Json]) -> int:
     """Returns the number of domains in the component of the first link."""
     reached_ids = {links[0]["a"]}
-    while new_ids := {link[end] for link in links for end in "ab" if {link["a"], link["b"]} & reached_ids} - reached_ids:
+    borders = [{link["a"], link["b"]} for link in links]
+    while new_ids := {end for border in borders if border & reached_ids for end in border} - reached_ids:
         reached_ids |= new_ids
     return len(reached_ids)
 
