@@ -6,6 +6,7 @@ import io.bwbroker.core.model.feed.FeedPlanner.Plan;
 import io.bwbroker.core.model.feed.FeedPlanner.Variant;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.origin.negotiation.PlanQuoter;
 import io.bwbroker.core.origin.requests.RequestResolver;
@@ -70,11 +71,15 @@ final class PlanSelector {
             unquoted = mayReselect ? plan.members() : List.of();
             step = unquoted.isEmpty() ? Step.SPLIT_GAPS : step;
         }
-        if (step == Step.SPLIT_GAPS) {
+        boolean alignsPrimaries =
+                step != Step.RESELECT_ROUTES && step != Step.DONE && reselectsSeveralPrimaries(revision, plan);
+        if (alignsPrimaries) {
+            step = Step.MOVE_PRIMARY;
+        } else if (step == Step.SPLIT_GAPS) {
             unquoted = resolver.listSplittableMembers(feed, revision, plan);
             step = unquoted.isEmpty() ? Step.PLACE_BACKUP : step;
         }
-        if (unquoted.isEmpty() && !resolver.mayMovePrimary(feed, revision, plan)) {
+        if (unquoted.isEmpty() && !alignsPrimaries && !resolver.mayMovePrimary(feed, revision, plan)) {
             step = Step.DONE;
         }
         if (step == Step.PLACE_BACKUP) {
@@ -97,6 +102,16 @@ final class PlanSelector {
         }
         unquotedByFeedId.put(feedId, new Plan(intent, unquoted, ending));
         return plan;
+    }
+
+    /** Each would otherwise take the primary of a pair of its own, and a backup that spans them would have to avoid all of those. */
+    private static boolean reselectsSeveralPrimaries(FeedRevision revision, Plan plan) {
+        return (revision.hasRouteOptions() || Revisions.isCleared(revision, "optimize"))
+                && plan.members().stream().anyMatch(member -> !Reservations.isPrimary(member))
+                && plan.members().stream()
+                                .filter(member -> Reservations.isPrimary(member) && member.getPathCount() == 0)
+                                .count()
+                        > 1;
     }
 
     /** Returns true if a plan needs a quote, and runs {@code retry} after that. */
