@@ -1,5 +1,7 @@
 package io.bwbroker.cli.carrier;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.nodes.DocumentFile;
 import io.bwbroker.cli.support.nodes.LocalCluster;
@@ -60,8 +62,18 @@ public final class CarrierCommand {
     }
 
     @Command(name = "descriptor", description = "Prints the public descriptor, which has no secret, capacity or price.")
-    void printDescriptor(@Mixin Carrier carrier) {
-        System.out.println(carrier.call("GET", "descriptor", null).toPrettyString());
+    void printDescriptor(
+            @Mixin Carrier carrier,
+            @Option(
+                            names = "--previous-release",
+                            description =
+                                    "Omits the links' delays and risk groups, which the previous release rejects.")
+                    boolean forPreviousRelease) {
+        JsonNode descriptor = carrier.call("GET", "descriptor", null);
+        if (forPreviousRelease) {
+            descriptor.path("links").forEach(link -> ((ObjectNode) link).remove(List.of("delay_us", "risk_groups")));
+        }
+        System.out.println(descriptor.toPrettyString());
     }
 
     @Command(name = "descriptors", description = "Lists the other carriers' descriptors, and what is ignored of them.")
