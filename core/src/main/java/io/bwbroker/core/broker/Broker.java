@@ -28,6 +28,7 @@ import io.bwbroker.core.origin.calls.FeedHandler;
 import io.bwbroker.core.origin.calls.GroupHandler;
 import io.bwbroker.core.origin.flow.PendingCalls;
 import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
+import io.bwbroker.core.origin.reroutes.RiskGroupMonitor;
 import io.bwbroker.core.recovery.CallGuard;
 import io.bwbroker.core.recovery.RecoveryManager;
 import io.bwbroker.core.recovery.RecoveryPhase;
@@ -86,6 +87,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             GroupHandler groups,
             FeedHandler feedHandler,
             OperatorHandler operators,
+            RiskGroupMonitor riskGroups,
             NoticeSender notices,
             OutageHandler outages,
             TerminationHandler terminations,
@@ -142,6 +144,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             runAsLeader(leader -> {
                 leader.log.completeOldestEntry();
                 leader.recovery.onEntryDurable();
+                leader.riskGroups.startPassIfDue();
                 leader.directory.startStepIfDue();
             });
         }
@@ -248,6 +251,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                         reader,
                         notices.getRelayedOutages(),
                         witnesses.getReplicator()),
+                origin.createRiskGroupMonitor(admitting),
                 notices,
                 outages,
                 terminations,

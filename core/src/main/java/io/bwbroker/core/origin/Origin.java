@@ -25,6 +25,7 @@ import io.bwbroker.core.origin.releases.Releases;
 import io.bwbroker.core.origin.requests.RequestResolver;
 import io.bwbroker.core.origin.reroutes.DisruptionRecorder;
 import io.bwbroker.core.origin.reroutes.Rerouter;
+import io.bwbroker.core.origin.reroutes.RiskGroupMonitor;
 import io.bwbroker.core.origin.reroutes.TerminationRecorder;
 import io.bwbroker.core.origin.transactions.OpenOperations;
 import io.bwbroker.core.origin.transactions.Resumer;
@@ -190,6 +191,12 @@ public final class Origin implements OriginListener, Releases.Resumption {
 
     public DepositRebuilder createDepositRebuilder() {
         return new DepositRebuilder(state, log, environment, feeds, transactions, operations);
+    }
+
+    public RiskGroupMonitor createRiskGroupMonitor(BooleanSupplier operating) {
+        RiskGroupMonitor monitor = new RiskGroupMonitor(state, reader, feeds, operating);
+        resumer.addResumeListener(monitor::startPassIfDue);
+        return monitor;
     }
 
     /** Nothing is rerouted while {@code operating} is false. */

@@ -120,6 +120,7 @@ record RecordApplier(
                     header.setTimeEvidence(record.getTimeEvidence());
                 }
             }
+            case RISK_GROUPS_DIGEST -> header.setRiskGroupsDigest(record.getRiskGroupsDigest());
             case FEEDS_INDEXED -> header.setFeedsIndexed(true);
             case FEEDS_REPLAYED ->
                 header.setFeedsReplayed(record.getFeedsReplayed()).setFeedsReplayedMs(transaction.getTimeMs());
