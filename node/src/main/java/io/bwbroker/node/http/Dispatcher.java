@@ -160,8 +160,10 @@ public final class Dispatcher implements ConnectionSet.Handler {
         takeHeldCalls().forEach(held -> held.call().respond(held.failure()));
     }
 
+    /** A node that is cut off answers at once, because the other nodes may be serving. */
     void holdCall(ApiCall call, Response failure) {
-        if (TimeUnit.NANOSECONDS.toMillis(call.getElapsedNanos()) >= limits.leaderTimeoutMs()) {
+        if (leaderLocator.isCutOff()
+                || TimeUnit.NANOSECONDS.toMillis(call.getElapsedNanos()) >= limits.leaderTimeoutMs()) {
             call.respond(failure);
             return;
         }

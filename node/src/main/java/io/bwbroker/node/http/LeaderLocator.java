@@ -32,6 +32,10 @@ public final class LeaderLocator {
         return replica.getStatus().role() == Replica.Role.LEADER;
     }
 
+    boolean isCutOff() {
+        return replica.isCutOff();
+    }
+
     boolean isLocalNode(Member member) {
         return member.id().equals(nodeConfig.node());
     }

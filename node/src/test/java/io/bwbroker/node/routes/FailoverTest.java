@@ -31,6 +31,19 @@ class FailoverTest extends ThreadingFixture {
     }
 
     @Test
+    void nodeThatIsCutOffDoesNotHoldCalls() throws Exception {
+        leaderTimeoutMs = Long.MAX_VALUE / 2;
+        startDomain(3);
+        domain.nodes.get(1).cutOff = true;
+        domain.setStatus(1, Role.CANDIDATE, -1);
+
+        Result result = domain.createClient(1, HTTP_2, CUSTOMER_TOKEN).reserve("r", BODY);
+
+        result.expectJson(503);
+        assertThat(result.getHeader("Broker-Leader")).isNull();
+    }
+
+    @Test
     void answers503WithoutLeader() throws Exception {
         leaderTimeoutMs = 200;
         startDomain(3);

@@ -26,6 +26,7 @@ final class TestNode extends SimulatedEnvironment implements Replica, Neighbours
     final List<Signal> sentSignals = new CopyOnWriteArrayList<>();
     final Broker broker;
     ApiServer server;
+    volatile boolean cutOff;
     final AtomicInteger transferCount = new AtomicInteger();
 
     final List<Integer> transferTargets = new CopyOnWriteArrayList<>();
@@ -94,6 +95,11 @@ final class TestNode extends SimulatedEnvironment implements Replica, Neighbours
     @Override
     public boolean canLead(int memberIndex) {
         return memberIndex < 2;
+    }
+
+    @Override
+    public boolean isCutOff() {
+        return cutOff;
     }
 
     @Override

@@ -104,6 +104,7 @@ final class MemberLinks implements GroupTransport.Listener {
         progressIntervalMs = options.fetchTimeoutMs() / 5;
         links = new Link[environment.memberCount()];
         Arrays.setAll(links, index -> new Link());
+        Arrays.stream(links).forEach(this::resetSilenceDeadline);
     }
 
     /** Must precede every other call. The handler's components need this object first. */
@@ -187,6 +188,11 @@ final class MemberLinks implements GroupTransport.Listener {
     /** Returns when the member last sent a message or connected, on the scale of {@link ReplicaClock#milliseconds}. */
     long getLastReceiveMs(int memberIndex) {
         return links[memberIndex].lastReceiveMs;
+    }
+
+    /** Returns whether the member has been heard within the longest interval between its messages, or this one has started since. */
+    boolean hasRecentMessage(int memberIndex) {
+        return clock.milliseconds() - links[memberIndex].lastReceiveMs <= HEARTBEAT_INTERVAL_MS + progressIntervalMs;
     }
 
     @Nullable

@@ -422,6 +422,20 @@ public final class RaftReplica implements Replica {
         return memberIndex == environment.localIndex() || (header != null && header.canSucceedLeader());
     }
 
+    @Override
+    public boolean isCutOff() {
+        int reachableCount = 1;
+        for (int index = 0; index < environment.memberCount(); index++) {
+            if (index != environment.localIndex() && links.hasRecentMessage(index)) {
+                if (index == quorum.leaderIdOrSentinel()) {
+                    return false;
+                }
+                reachableCount++;
+            }
+        }
+        return reachableCount < environment.getMajorityCount();
+    }
+
     private void beginTransfer(int targetIndex) {
         if (proposer.isLeading()) {
             transfer.beginTransfer(targetIndex);

@@ -49,6 +49,9 @@ public interface Replica extends AutoCloseable {
     /** Returns whether the member is this node, or a connected follower of this node that is not resyncing. */
     boolean canLead(int memberIndex);
 
+    /** Returns whether this node has long heard from neither a leader nor a majority, so that no election will give it a leader. */
+    boolean isCutOff();
+
     @Override
     void close();
 }

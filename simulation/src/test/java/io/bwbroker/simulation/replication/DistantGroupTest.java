@@ -6,6 +6,8 @@ import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.raft.replica.Replica;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -143,6 +145,26 @@ class DistantGroupTest {
                     .as("seed=%s", seed)
                     .isEqualTo(expectedTerm);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0, 0", "3, 20, 0", "3, 20, 1", "5, 80, 0", "5, 20, 2"})
+    void onlyTheIsolatedMemberCountsAsCutOff(int memberCount, long roundTripMs, int distance) {
+        GroupFixture fixture = startGroup(memberCount, roundTripMs);
+        int isolated = fixture.getFollower(distance);
+        IntPredicate isCutOff =
+                index -> fixture.group.getProcess(index).getReplica().isCutOff();
+        BooleanSupplier isAnotherCutOff =
+                () -> fixture.getRunningMembers().filter(isCutOff).anyMatch(index -> index != isolated);
+        fixture.startLoad(5);
+        fixture.scheduler.runFor(500);
+        fixture.group.isolateMember(isolated);
+
+        assertThat(fixture.scheduler.runUntil(isAnotherCutOff, 1300)).isFalse();
+        assertThat(isCutOff.test(isolated)).isTrue();
+        assertThat(fixture.scheduler.runUntil(isAnotherCutOff, 5000)).isFalse();
+        fixture.group.healPartitions();
+        fixture.waitUntil("the member is reachable", () -> !isCutOff.test(isolated));
     }
 
     @ParameterizedTest
