@@ -21,6 +21,11 @@ public final class RetryRules {
         return status != 202 && status != 408 && status != 429 && status < 500;
     }
 
+    /** Returns whether a response's {@code Retry-After} holds only for its node, which knows no leader and may be cut off. */
+    public static boolean isLeaderless(int status, boolean hasLeaderHint) {
+        return status == 503 && !hasLeaderHint;
+    }
+
     /** Returns the silence timeout that follows an expired one, so that calls still finish on a slow network or machine. */
     public static Duration extendSilenceTimeout(Duration expiredTimeout) {
         return expiredTimeout.compareTo(RESPONSE_TIMEOUT) < 0 ? expiredTimeout.multipliedBy(2) : expiredTimeout;

@@ -170,7 +170,12 @@ final class Transport implements AutoCloseable {
                     return response;
                 }
                 maybeExecuted = status != 408 && status != 429;
-                retryAfterMs = parseRetryAfterMs(response);
+                boolean hasLeaderHint =
+                        response.headers().firstValue("Broker-Leader").isPresent();
+                if (!RetryRules.isLeaderless(status, hasLeaderHint)
+                        || nodes.get(preferredIndex.get()).hasFailedRecently()) {
+                    retryAfterMs = parseRetryAfterMs(response);
+                }
                 lastResult = status == 202 ? "still pending" : describeProblem(response);
                 lastAnswer = lastResult;
             } catch (IOException failure) {

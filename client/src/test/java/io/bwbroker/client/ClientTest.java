@@ -141,6 +141,15 @@ class ClientTest {
     }
 
     @Test
+    void leavesALeaderlessNodeWithoutWaitingForIt() throws IOException {
+        MockNode cutOff = startNode(createResponse(503, "{}", "Retry-After", "3600"));
+        MockNode healthy = startNode(createResponse(201, CONFIRMED));
+
+        assertThat(createClient(cutOff, healthy).reserve("r1", REQUEST).isConfirmed())
+                .isTrue();
+    }
+
+    @Test
     void followsLeaderHintsOnlyToConfiguredNodes() throws IOException {
         MockNode unlisted = startNode(createResponse(201, CONFIRMED));
         MockNode leader = startNode(createResponse(

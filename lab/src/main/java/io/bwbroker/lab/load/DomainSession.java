@@ -135,10 +135,15 @@ final class DomainSession {
         if (status == 503 && connection == leader) {
             leader = null;
         }
+        long retryAfterMs = Math.min(SECONDS.toMillis(exchange.retryAfterS), policy.maxRetryDelayMs());
+        if (RetryRules.isLeaderless(status, exchange.hasLeaderHint)) {
+            connection.markLeaderless(retryAfterMs);
+            retryAfterMs = connections.stream().anyMatch(NodeConnection::mayReachLeader) ? 0 : retryAfterMs;
+        }
         if (RetryRules.isFinal(status) || (status == 429 && !policy.retryOverload())) {
             finishCall(openCall, answer);
         } else if (wasLastAwaited) {
-            repeatCall(openCall, Math.min(SECONDS.toMillis(exchange.retryAfterS), policy.maxRetryDelayMs()));
+            repeatCall(openCall, retryAfterMs);
         }
     }
 
@@ -203,7 +208,10 @@ final class DomainSession {
             return leader;
         }
         List<NodeConnection> usable =
-                connections.stream().filter(NodeConnection::isUsable).toList();
+                connections.stream().filter(NodeConnection::mayReachLeader).toList();
+        if (usable.isEmpty()) {
+            usable = connections.stream().filter(NodeConnection::isUsable).toList();
+        }
         return usable.isEmpty() ? null : usable.get(ThreadLocalRandom.current().nextInt(usable.size()));
     }
 

@@ -19,6 +19,7 @@ final class Exchange {
 
     int status;
     int retryAfterS;
+    boolean hasLeaderHint;
     byte[] body = {};
 
     Exchange(DomainSession.OpenCall openCall, long sentNanos, long timeoutNanos, boolean cancelOnTimeout) {

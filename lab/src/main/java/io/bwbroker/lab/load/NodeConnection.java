@@ -61,6 +61,7 @@ final class NodeConnection extends Http2EventAdapter {
     /** The fastest ping or exchange so far, or 0. It lengthens the silence timeout of a distant node. */
     private long minRoundTripNanos;
 
+    private long leaderlessEndNanos = System.nanoTime();
     private long lastTimerNanos;
     private boolean pingSent;
     private boolean silent;
@@ -92,6 +93,15 @@ final class NodeConnection extends Http2EventAdapter {
 
     boolean isUsable() {
         return context != null && !silent && !getHandler(context).connection().goAwayReceived();
+    }
+
+    /** Records that the node knows no leader, and has asked not to be called for {@code durationMs}. */
+    void markLeaderless(long durationMs) {
+        leaderlessEndNanos = System.nanoTime() + MILLISECONDS.toNanos(durationMs);
+    }
+
+    boolean mayReachLeader() {
+        return isUsable() && System.nanoTime() - leaderlessEndNanos >= 0;
     }
 
     String describeState() {
@@ -267,6 +277,7 @@ final class NodeConnection extends Http2EventAdapter {
             exchange.retryAfterS = headers.getInt(RETRY_AFTER, 0);
             CharSequence leaderUrl = headers.get(BROKER_LEADER);
             if (leaderUrl != null) {
+                exchange.hasLeaderHint = true;
                 session.updateLeader(leaderUrl);
             }
             completeIfEnded(streamId, exchange, endOfStream);

@@ -87,6 +87,20 @@ class LoadClientTest {
     }
 
     @Test
+    @Timeout(120)
+    void leavesLeaderlessNodesWithoutWaitingForThem() throws Exception {
+        Response leaderless = new Response(503, "{}", Map.of("retry-after", "3600"));
+        LoadClient client = openClient(
+                startServer(3, (nodeIndex, _) -> nodeIndex == 2 ? CONFIRMED : leaderless),
+                new RetryPolicy(false, true, 3_600_000, 60_000, 0, 0, 0, 0, 60_000));
+
+        LoadReport report = new LoadRun(client, () -> CALL, _ -> {}, _ -> {}).runClosedLoop(40, 1);
+
+        assertThat(report.confirmedCount()).isEqualTo(40);
+        assertThat(history).filteredOn(answer -> answer.status() == 503).hasSizeBetween(1, 2);
+    }
+
+    @Test
     void followsLeaderHint() throws Exception {
         CompletableFuture<URI> leaderUrl = new CompletableFuture<>();
         List<Integer> nodeIndexes = new CopyOnWriteArrayList<>();

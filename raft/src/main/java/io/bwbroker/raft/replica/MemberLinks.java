@@ -85,6 +85,7 @@ final class MemberLinks implements GroupTransport.Listener {
         }
     }
 
+    private final int localIndex;
     private final GroupTransport transport;
     private final LongSupplier wallClockMs;
     private final ReplicaClock clock;
@@ -97,6 +98,7 @@ final class MemberLinks implements GroupTransport.Listener {
     private Handler handler;
 
     MemberLinks(ReplicaEnvironment environment, ReplicaOptions options, ReplicaClock clock) {
+        localIndex = environment.localIndex();
         this.transport = environment.transport();
         this.wallClockMs = environment.wallClockMs();
         this.clock = clock;
@@ -192,7 +194,10 @@ final class MemberLinks implements GroupTransport.Listener {
 
     /** Returns whether the member has been heard within the longest interval between its messages, or this one has started since. */
     boolean hasRecentMessage(int memberIndex) {
-        return clock.milliseconds() - links[memberIndex].lastReceiveMs <= HEARTBEAT_INTERVAL_MS + progressIntervalMs;
+        Link link = links[memberIndex];
+        boolean wasFollowing = link.lastHeader != null && link.lastHeader.leaderIndex() == localIndex;
+        long timeoutMs = wasFollowing ? responseTimeoutMs : HEARTBEAT_INTERVAL_MS + progressIntervalMs;
+        return clock.milliseconds() - link.lastReceiveMs < timeoutMs;
     }
 
     @Nullable

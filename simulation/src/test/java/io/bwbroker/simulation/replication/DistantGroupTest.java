@@ -160,7 +160,8 @@ class DistantGroupTest {
         fixture.scheduler.runFor(500);
         fixture.group.isolateMember(isolated);
 
-        assertThat(fixture.scheduler.runUntil(isAnotherCutOff, 1300)).isFalse();
+        assertThat(fixture.scheduler.runUntil(isAnotherCutOff, distance == 0 ? 850 : 1300))
+                .isFalse();
         assertThat(isCutOff.test(isolated)).isTrue();
         assertThat(fixture.scheduler.runUntil(isAnotherCutOff, 5000)).isFalse();
         fixture.group.healPartitions();
