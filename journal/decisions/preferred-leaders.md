@@ -30,5 +30,5 @@ Now a node answers 503 once it has heard from neither a leader nor a majority, a
 
 | `scripts/bench-sites small 500`, cut of 8 s; load 34 to 45 on 32 cores | Slowest request before | After |
 | --- | --- | --- |
-| The clients lose the site too | 1.11 s | LOST |
-| The clients still reach it | 6.85 s | ISOLATED |
+| The clients lose the site too | 1.11 s | 0.79 s; 1.57 s at a load of 78 |
+| The clients still reach it | 6.85 s | 2.11 s with 1.1 s for a former leader too; 2.61 s at a load of 78 |
