@@ -34,12 +34,13 @@ final class OutageAnnouncer {
     private final class Announcement {
         private final Task task;
         private final long imminentEndS = getNowS() + Disruptions.IMMINENT_DURATION_S;
+        private final boolean isImminent;
         private final List<Part> parts;
 
         Announcement(Task task) {
             this.task = task;
             LinkQuery query = LinkQuery.fromOutage(task.outage);
-            boolean isImminent = task.outage.getStartS() < imminentEndS && !isOver();
+            isImminent = task.outage.getStartS() < imminentEndS && !isOver();
             if (isImminent && imminentEndS < task.outage.getEndS()) {
                 parts = List.of(
                         new Part(query.limitStart(Long.MIN_VALUE, imminentEndS), /* urgent= */ true),
@@ -103,6 +104,9 @@ final class OutageAnnouncer {
         }
 
         void start() {
+            if (isImminent && task.originId.isEmpty()) {
+                runningReroutes.addOutage(parts.getFirst().query.limitEnd(getNowS()));
+            }
             parts.forEach(part -> part.sweep.start());
         }
 
@@ -121,6 +125,7 @@ final class OutageAnnouncer {
     private final NoticeSender notices;
     private final LongSupplier timeMs;
     private final Consumer<Outage> completionListener;
+    private final RunningReroutes runningReroutes;
     private final SweepQueue queue;
     /** Until their sweeps are idle, so that a repeated task adds no further sweep. */
     private final Map<Task, Announcement> announcementsByTask = new HashMap<>();
@@ -139,7 +144,8 @@ final class OutageAnnouncer {
         this.reader = reader;
         this.notices = notices;
         this.completionListener = completionListener;
-        this.queue = new SweepQueue(reader.scheduler());
+        this.runningReroutes = new RunningReroutes(reader);
+        this.queue = new SweepQueue(reader.scheduler(), runningReroutes);
     }
 
     /** An empty {@code originId} stands for every origin. */

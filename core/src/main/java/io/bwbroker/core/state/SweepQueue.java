@@ -18,14 +18,22 @@ public final class SweepQueue {
     /** So that a sweep of one page need not wait for a long one. */
     private static final int FIRST_PAGE_WINDOW_SIZE = 3 * Sweep.WINDOW_SIZE;
 
+    /** Delays the pages that are neither urgent nor the first of their pass. */
+    public interface Gate {
+        /** If it returns false, it runs {@code onOpened} later. */
+        boolean checkOpen(Runnable onOpened);
+    }
+
     private final Scheduler scheduler;
+    private final Gate gate;
     private final Set<Sweep<?>> waitingSweeps = new LinkedHashSet<>();
     private final Set<Sweep<?>> readingSweeps = new HashSet<>();
     private int windowCount;
     private boolean grantScheduled;
 
-    public SweepQueue(Scheduler scheduler) {
+    public SweepQueue(Scheduler scheduler, Gate gate) {
         this.scheduler = scheduler;
+        this.gate = gate;
     }
 
     void requestPage(Sweep<?> sweep) {
@@ -75,6 +83,7 @@ public final class SweepQueue {
         return sweep.isAtFirstPage()
                 ? usedCount < FIRST_PAGE_WINDOW_SIZE
                 : usedCount < Sweep.WINDOW_SIZE
-                        && readingSweeps.stream().allMatch(other -> other.getPriority() >= priority);
+                        && readingSweeps.stream().allMatch(other -> other.getPriority() >= priority)
+                        && gate.checkOpen(this::scheduleGrant);
     }
 }

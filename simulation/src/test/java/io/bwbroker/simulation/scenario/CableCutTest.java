@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Path;
@@ -99,6 +100,18 @@ class CableCutTest {
                 .hasSize(RUNNING_COUNT);
     }
 
+    @Test
+    void noticesOfFutureFeedsWaitForTheRunningOnesUnlessThoseStall() {
+        federation.getNetwork().setInterceptor(envelope -> envelope.signal().getType() == Signal.Type.HOLD);
+
+        IntStream.range(0, LINK_COUNT).forEach(this::declareOutage);
+
+        scheduler.runForMs(1_500);
+        assertThat(listEventIds(Event.Type.IMPAIRED)).hasSize(RUNNING_COUNT + LINK_COUNT * Sweep.PAGE_SIZE);
+        scheduler.runForMs(2_000);
+        assertThat(listEventIds(Event.Type.IMPAIRED)).hasSize(RUNNING_COUNT + FUTURE_COUNT);
+    }
+
     private static FederationSpec createSpec() {
         FederationSpec spec = new FederationSpec()
                 .addDomain("d0", 3)
@@ -150,9 +163,13 @@ class CableCutTest {
     }
 
     private List<String> listRestoredIds() {
+        return listEventIds(Event.Type.RESTORED);
+    }
+
+    private List<String> listEventIds(Event.Type type) {
         return new History(federation.getDomain("d0").getLeader().getDiskStore())
                 .listEvents(CUSTOMER, 0, Integer.MAX_VALUE).stream()
-                        .filter(event -> event.getType() == Event.Type.RESTORED)
+                        .filter(event -> event.getType() == type)
                         .map(Event::getRequestId)
                         .toList();
     }

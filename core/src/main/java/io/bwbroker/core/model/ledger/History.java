@@ -132,6 +132,11 @@ public record History(KeyValueView view) {
         return new LinkIndexReader(view, query).readPage(cursor, maxCount);
     }
 
+    /** Counts the holds of {@link #listLinkHolds}, once for each of their links in {@code query}. It reads none of them. */
+    public long countLinkHolds(LinkQuery query) {
+        return new LinkIndexReader(view, query).countHolds();
+    }
+
     /** Returns the holds of the committed, unreleased allocations of {@code reservationId} that end after {@code endsAfterS}. */
     public List<Hold> findLiveHolds(String reservationId, long endsAfterS) {
         return new CommitReader(view).findLiveHolds(reservationId, endsAfterS);

@@ -15,6 +15,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +55,7 @@ record LinkIndexReader(KeyValueView view, LinkQuery query) {
         List<Hold> holds = new ArrayList<>();
         while (matches.remaining() > 1 && holds.size() < maxCount) {
             Match match = Match.decode(matches);
-            if (view.get(Table.FREED_ALLOCATION.createKey(match.holdSeq), Int64Value.parser()) == null) {
+            if (!isFreed(match)) {
                 holds.add(RecordCodec.decodeHoldRecord(blocks.readFrame(match.position))
                         .toHold());
             }
@@ -67,32 +69,44 @@ record LinkIndexReader(KeyValueView view, LinkQuery query) {
                 : batch.substring(batch.size() - remainingBytes - Match.BYTES);
     }
 
+    long countHolds() {
+        long[] count = {0};
+        scanMatches(match -> count[0] += isFreed(match) ? 0 : 1);
+        return count[0];
+    }
+
+    private boolean isFreed(Match match) {
+        return view.get(Table.FREED_ALLOCATION.createKey(match.holdSeq), Int64Value.parser()) != null;
+    }
+
     /** Returns a cursor with the least matches after {@code last}. */
     private ByteString selectBatch(Match last) {
         NavigableSet<Match> matches = new TreeSet<>();
-        for (String linkId : query.linkIds()) {
-            view.scan(
-                    StoreKeys.createLinkBucketKey(linkId, Math.max(0, query.endsAfterS()), 0),
-                    StoreKeys.createLinkBucketKey(linkId, Long.MAX_VALUE, 1),
-                    LinkBucket.parser(),
-                    bucket -> bucket.getMinStartS() >= query.startsBeforeS()
-                            || Index.LINKS.scanBucket(bucket.getRows(), row -> {
-                                addMatch(row, last, matches);
-                                return true;
-                            }));
-        }
-        return encodeCursor(last, matches);
-    }
-
-    private void addMatch(long[] row, Match last, NavigableSet<Match> matches) {
-        if (query.matchesInterval(row[Index.LINK_START_S], row[Index.LINK_END_S])) {
-            Match match = new Match(row[Index.LINK_START_S], row[Index.SEQ], row[Index.POSITION]);
+        scanMatches(match -> {
             if (match.compareTo(last) > 0
                     && (matches.size() < BATCH_SIZE || match.compareTo(matches.last()) < 0)
                     && matches.add(match)
                     && matches.size() > BATCH_SIZE) {
                 matches.pollLast();
             }
+        });
+        return encodeCursor(last, matches);
+    }
+
+    private void scanMatches(Consumer<Match> visitor) {
+        Predicate<long[]> rowVisitor = row -> {
+            if (query.matchesInterval(row[Index.LINK_START_S], row[Index.LINK_END_S])) {
+                visitor.accept(new Match(row[Index.LINK_START_S], row[Index.SEQ], row[Index.POSITION]));
+            }
+            return true;
+        };
+        for (String linkId : query.linkIds()) {
+            view.scan(
+                    StoreKeys.createLinkBucketKey(linkId, Math.max(0, query.endsAfterS()), 0),
+                    StoreKeys.createLinkBucketKey(linkId, Long.MAX_VALUE, 1),
+                    LinkBucket.parser(),
+                    bucket -> bucket.getMinStartS() >= query.startsBeforeS()
+                            || Index.LINKS.scanBucket(bucket.getRows(), rowVisitor));
         }
     }
 
