@@ -20,6 +20,7 @@
 - [Feeds](decisions/feeds.md)
 - [Events, outages, terminations and write-offs](decisions/disruptions.md)
 - [Large outages and write-offs](decisions/outage-load.md)
+- [A cable cut](decisions/cable-cut.md)
 - [The rate of a sweep](decisions/sweep-rate.md)
 - [Reconciliation](decisions/reconciliation.md)
 - [The cost of rules, tariffs and configuration changes](decisions/rule-cost.md)

@@ -8,4 +8,6 @@
 
 **Fix.** A new leader skips those that ended over a day ago, which no origin credits. The other ended ones wait behind those in force, as withdrawn ones did, and leave them one of the four sweeps.
 
+Later, [the index of links](../../decisions/cable-cut.md) made each sweep cheap, and ended outages came to expire.
+
 **Test.** `OutageChangeTest.newLeaderAnnouncesAnOutageInForceBeforeTheEndedOnes`.

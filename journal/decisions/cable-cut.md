@@ -1,0 +1,48 @@
+# A cable cut
+
+**Problem.** At 4c695a28, ten links with 5,000 running and 100,000 future feeds failed during a kickoff. The running feeds were rerouted after 65 s and the last
+after 67 s, and the kickoff's slowest request took 22 s. Apart from that, an outage of a link with one feed took 0.8 s beside 75,000 other reservations and 3.6 s beside 600,000, and
+23 CPU-seconds beside 5 million. The code showed four causes:
+
+- Each sweep, and the listing in the answer, decoded every later allocation of the domain.
+- Notices went out in the order of the charges, in four sweeps at a time, so the fifth outage waited for a whole earlier one.
+- At the origin, a running feed that missed the window waited until the pass had read every future feed. So did its repetition after a failure.
+- Ended outages stayed in the configuration for good.
+
+## The index
+
+| Option | Cost of a setup | Cost of a query | |
+| --- | --- | --- | --- |
+| A row for each allocation, by link and start | One more store write on every replica | The matches | The ledger exists to avoid that write. |
+| Link hashes and starts in the summary of 512 charges | 8 bytes | Every summary of the domain's history | Formats 1 and 2 have no summaries. |
+| Buckets by link and 512 charges, in the bucket cache | Up to 167 writes for 512 setups at a hub | The link's history | They would evict the buckets of attempts. |
+| **Buckets of 128 allocations of one link, under their latest end** | Four varints, and 1/128 of a write | The link's buckets that have not ended | |
+
+Only the last was built; the other costs are estimates. Buckets cannot be ordered by start, so one scan selects the next 8,192 matches, and the cursor carries them from page to page.
+A store of an earlier format is indexed when it opens. The holds that formats 1 and 2 stored as rows are copied into the ledger, so the reader has one path.
+Doing that with the first change instead would have stopped a leader for seconds.
+
+## The order
+
+- **At the owner,** each outage has a sweep for the running reservations and one for the others. All share one window, and the sweep whose next start is earliest reads the next page.
+  The first page of each is exempt, so that a small outage does not wait behind a dead path.
+- **At the origin,** new notices enter a sorted set, which is merged with the pass over the stored watches. While a long pass is beyond the running feeds, a second sweep repeats those every 2 s.
+- A notice that the origin defers now leaves the window at once. With the shared window, `OutageBudgetTest` otherwise left reservations without any of their 40 outages for 20 s.
+
+Order alone was not enough, which we had not expected. With 1,000 running and 20,000 future feeds on 12 domains, the running ones were all `impaired` after 1.7 s, but rerouted only after
+6.2 s (median) and 9.4 s (last), right after the last notice at 7.9 s. A notice takes one round and had a window of 384 for each owner, and a reroute takes three and has 64 for each origin.
+
+| Option | |
+| --- | --- |
+| The origin delays its answer to future notices | The owner's outbox takes the path for silent after 1 s, and evicts and repeats them. Not built. |
+| A pause in proportion to the running notices | Each of ten owners knows only a tenth of them. Not built. |
+| **The owner waits while its running allocations are being released** | It counts them in the index every 200 ms, and gives up after 2 s without a change, or after 10 s. It covers all origins. |
+
+## Expiry
+
+An outage is removed a week after its end, if no unreleased allocation that it affected has ended later than a week ago. Until then a termination without the origin, or a recovering
+origin, may need it for a credit. Withdrawing it instead would have reused more code, but counts as a lost change of the configuration after a restore.
+
+## Risk groups
+
+The outage of a group is one ordinary outage for each link, appended in one entry. Notices, calendars, credits, deposits and followers of the previous release therefore need no change.
