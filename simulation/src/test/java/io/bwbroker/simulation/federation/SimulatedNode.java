@@ -120,6 +120,7 @@ public final class SimulatedNode implements StateMachine, BrokerEnvironment {
     public void restore() {
         appliedCount = ObservedStore.readAppliedCount(diskStore);
         broker.restore();
+        CalendarChecker.checkView(this, broker.getLocalView());
     }
 
     @Override
