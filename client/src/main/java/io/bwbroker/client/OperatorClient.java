@@ -11,6 +11,7 @@ import io.bwbroker.client.Transport.HttpCall;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
@@ -130,6 +131,26 @@ public final class OperatorClient implements AutoCloseable {
 
     /** Streams the listing at {@code path}. A listing that breaks off throws {@link BrokerException}. */
     public <T> void forEachLine(String path, Class<T> lineType, Consumer<T> consumer) {
+        readListing(path, input -> {
+            try (JsonParser parser = Json.MAPPER.createParser(input)) {
+                ObjectReader reader = Json.MAPPER.readerFor(lineType);
+                while (parser.nextToken() != null) {
+                    consumer.accept(reader.readValue(parser));
+                }
+            }
+        });
+    }
+
+    /** Writes the listing at {@code path} to {@code output} unparsed. If it breaks off or a write fails, it throws {@link BrokerException}. */
+    public void copyListing(String path, OutputStream output) {
+        readListing(path, input -> input.transferTo(output));
+    }
+
+    private interface ListingReader {
+        void read(InputStream input) throws IOException;
+    }
+
+    private void readListing(String path, ListingReader reader) {
         HttpResponse<Object> response = transport.send(
                 HttpCall.get(path),
                 head -> head.statusCode() == 200
@@ -138,12 +159,8 @@ public final class OperatorClient implements AutoCloseable {
         if (!(response.body() instanceof InputStream body)) {
             throw transport.createRejection(response);
         }
-        try (InputStream input = addReadTimeout(body);
-                JsonParser parser = Json.MAPPER.createParser(input)) {
-            ObjectReader reader = Json.MAPPER.readerFor(lineType);
-            while (parser.nextToken() != null) {
-                consumer.accept(reader.readValue(parser));
-            }
+        try (InputStream input = addReadTimeout(body)) {
+            reader.read(input);
         } catch (IOException failure) {
             throw new BrokerException(
                     "the listing " + path + " of domain " + endpoint.id() + " is incomplete: " + failure, failure);

@@ -1,6 +1,5 @@
 package io.bwbroker.cli.carrier;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.OperatorClient;
@@ -11,8 +10,6 @@ import io.bwbroker.raft.storage.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -87,13 +84,7 @@ final class BackupCommand implements Callable<Integer> {
 
     private void downloadBackup(OutputStream output) {
         try (OperatorClient operator = carrier.openOperator()) {
-            operator.forEachLine("/v1/domain/backup", JsonNode.class, line -> {
-                try {
-                    output.write((line + "\n").getBytes(StandardCharsets.UTF_8));
-                } catch (IOException failure) {
-                    throw new UncheckedIOException(failure);
-                }
-            });
+            operator.copyListing("/v1/domain/backup", output);
         }
     }
 

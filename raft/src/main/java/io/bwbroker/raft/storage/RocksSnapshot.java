@@ -1,5 +1,6 @@
 package io.bwbroker.raft.storage;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
@@ -11,13 +12,14 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import io.bwbroker.core.model.codec.EncodedMessage;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Snapshot;
 
@@ -33,6 +35,9 @@ final class RocksSnapshot implements StoreSnapshot {
     private final Snapshot snapshot;
     private final List<WriteBuffer> overlays;
     private final LogPosition position;
+    /** All changes of {@code overlays}. A copy of the store would otherwise sort them again for each chunk. */
+    private final Supplier<NavigableMap<ByteString, WriteBuffer.Change>> allChanges =
+            Suppliers.memoize(() -> sortChanges(ByteString.EMPTY, ByteString.copyFrom(Database.RESERVED_KEY_START)));
 
     /** {@code overlays} are ordered from oldest to newest, and are never changed. */
     RocksSnapshot(Database database, List<WriteBuffer> overlays, LogPosition position) {
@@ -85,31 +90,33 @@ final class RocksSnapshot implements StoreSnapshot {
     @Override
     public <T extends MessageLite> void scan(
             ByteString fromKey, ByteString toKey, Parser<T> parser, Predicate<T> visitor) {
-        scanRows(
-                fromKey.toByteArray(),
-                toKey.toByteArray(),
-                row -> visitor.test(parseValue(database, row.value(), parser)));
+        if (ByteString.unsignedLexicographicalComparator().compare(fromKey, toKey) < 0) {
+            scanRows(
+                    sortChanges(fromKey, toKey),
+                    new PagedRows(fromKey.toByteArray(), toKey.toByteArray()),
+                    row -> visitor.test(parseValue(database, row.value(), parser)));
+        }
     }
 
     @Override
     public Chunk readChunk(ByteString fromKey, int maxBytes) {
         List<Row> rows = new ArrayList<>();
         long[] byteCount = {0};
-        Row nextRow = scanRows(fromKey.toByteArray(), Database.RESERVED_KEY_START, row -> {
-            byteCount[0] += row.getSize();
-            return (rows.isEmpty() || byteCount[0] <= maxBytes) && rows.add(row);
-        });
+        Row nextRow = scanRows(
+                allChanges.get().tailMap(fromKey),
+                new PagedRows(fromKey.toByteArray(), Database.RESERVED_KEY_START),
+                row -> {
+                    byteCount[0] += row.getSize();
+                    return (rows.isEmpty() || byteCount[0] <= maxBytes) && rows.add(row);
+                });
         return new Chunk(ChunkCodec.encodeRows(rows), nextRow == null ? null : ByteString.copyFrom(nextRow.key()));
     }
 
     /** Returns the row for which {@code visitor} returned false, or null if it visited all. */
-    private @Nullable Row scanRows(byte[] fromKey, byte[] toKey, Predicate<Row> visitor) {
-        if (Arrays.compareUnsigned(fromKey, toKey) >= 0) {
-            return null;
-        }
+    private static @Nullable Row scanRows(
+            SortedMap<ByteString, WriteBuffer.Change> changes, PagedRows storedRows, Predicate<Row> visitor) {
         // In order of precedence.
-        List<PeekingIterator<Row>> sources =
-                List.of(Iterators.peekingIterator(sortChanges(fromKey, toKey)), new PagedRows(fromKey, toKey));
+        List<PeekingIterator<Row>> sources = List.of(Iterators.peekingIterator(convertToRows(changes)), storedRows);
         for (Row row = pollLeastRow(sources); row != null; row = pollLeastRow(sources)) {
             if (!Row.isTombstone(row.value()) && !visitor.test(row)) {
                 return row;
@@ -134,11 +141,14 @@ final class RocksSnapshot implements StoreSnapshot {
         return least;
     }
 
-    private Iterator<Row> sortChanges(byte[] fromKey, byte[] toKey) {
+    private NavigableMap<ByteString, WriteBuffer.Change> sortChanges(ByteString fromKey, ByteString toKey) {
         NavigableMap<ByteString, WriteBuffer.Change> changes =
                 new TreeMap<>(ByteString.unsignedLexicographicalComparator());
-        overlays.forEach(
-                overlay -> overlay.collectChanges(ByteString.copyFrom(fromKey), ByteString.copyFrom(toKey), changes));
+        overlays.forEach(overlay -> overlay.collectChanges(fromKey, toKey, changes));
+        return changes;
+    }
+
+    private static Iterator<Row> convertToRows(SortedMap<ByteString, WriteBuffer.Change> changes) {
         return Iterators.transform(changes.entrySet().iterator(), change -> {
             byte[] value = change.getValue().toByteArray();
             byte[] key = change.getKey().toByteArray();
