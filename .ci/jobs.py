@@ -185,9 +185,9 @@ def list_acceptance_jobs(
 
 
 def list_image_acceptance_jobs() -> Iterator[Job]:
-    """The tests of stored data shift their nodes' clocks, which needs JVMs. They would repeat the stage acceptance."""
+    """These would repeat the stage acceptance: the gateway is a JVM, and the tests of stored data need JVM nodes."""
     jobs = list_acceptance_jobs("image-acceptance", environment=ON_IMAGE, prerequisites=("image",))
-    return (job for job in jobs if job.lock not in ADDRESS_LOCKS.values())
+    return (job for job in jobs if job.lock not in ADDRESS_LOCKS.values() and "/test_gateway." not in job.name)
 
 
 def list_release_jobs() -> Iterator[Job]:

@@ -45,6 +45,7 @@ class DomainClient:
         self.operator_token: str = manifest["operator_token"]
         self.customer_tokens: dict[str, str] = manifest["customer_tokens"]
         self.urls: list[str] = [node["url"] for node in manifest["nodes"]]
+        self.headers: dict[str, str] = {}
         self._calls = calls
         self._feed_calls = [] if feed_calls is None else feed_calls
         self._tls_context = ssl.create_default_context(cafile=self.ca_file)
@@ -74,7 +75,7 @@ class DomainClient:
         """Calls `url`, or a random node. A `body` of type str is sent as it is, and any other as JSON."""
         url = url or random.choice(self.urls)
         connection = self._acquire_connection(url, timeout_s)
-        headers = {"Authorization": f"Bearer {token}"} if token else {}
+        headers = self.headers | ({"Authorization": f"Bearer {token}"} if token else {})
         if body is not None:
             headers["Content-Type"] = "application/json"
             body = (body if isinstance(body, str) else json.dumps(body)).encode()

@@ -2,22 +2,13 @@
 
 import os
 import re
-import shutil
-import subprocess
-import sys
-from pathlib import Path
 
 from acceptance.case import ClusterTestCase
-from acceptance.cluster import LAUNCHER
+from acceptance.programs import DEPENDENCY_PLUGIN, REPOSITORY, generate_client, prepare_python, run_program
 from acceptance.times import format_time
 from acceptance.topology import Topology, create_domain, create_link, create_site
 
-GENERATOR_VERSION = "7.27.0"
-DEPENDENCY_PLUGIN = "org.apache.maven.plugins:maven-dependency-plugin:3.11.0"
-REPOSITORY = LAUNCHER.parent
 EXAMPLES = REPOSITORY / "examples" / "generated-clients"
-PYTHON_PACKAGES = ("pydantic>=2.11", "urllib3>=2.1", "python-dateutil", "typing-extensions")
-PYTHON_CHECK = "import dateutil, pydantic, urllib3; assert pydantic.VERSION >= '2' and urllib3.__version__ >= '2'"
 
 
 def remove_fields(document, names):
@@ -25,27 +16,6 @@ def remove_fields(document, names):
         document, count = re.subn(rf"(?m)^ {{8}}{name}:.*\n(?: {{10}}.*\n)*|, {name}(?=[],])", "", document)
         assert count, f"the document has no field with name={name}"
     return document
-
-
-def run_program(*arguments, environment=None):
-    """Returns the standard output of a program, which runs with the JDK that the launcher selects."""
-    script = 'source packaging/find-java.sh && export_java_home javac && PATH=$JAVA_HOME/bin:$PATH exec "$@"'
-    command = ["bash", "-c", script, "bash", *map(str, arguments)]
-    result = subprocess.run(command, cwd=REPOSITORY, env=environment, capture_output=True, text=True, timeout=900)
-    assert result.returncode == 0, f"{arguments} failed:\n{result.stdout[-3000:]}{result.stderr[-3000:]}"
-    return result.stdout
-
-
-def prepare_python(directory):
-    """Returns an interpreter that has PYTHON_PACKAGES. If this one lacks them, they are installed in `directory`."""
-    if subprocess.run([sys.executable, "-c", PYTHON_CHECK], capture_output=True).returncode == 0:
-        return Path(sys.executable)
-    if shutil.which("micromamba"):
-        run_program("micromamba", "create", "-y", "-p", directory, "-c", "conda-forge", "python", *PYTHON_PACKAGES)
-    else:
-        run_program(sys.executable, "-m", "venv", directory)
-        run_program(directory / "bin/pip", "install", *PYTHON_PACKAGES)
-    return directory / "bin/python"
 
 
 class GeneratedClientTest(ClusterTestCase):
@@ -57,24 +27,9 @@ class GeneratedClientTest(ClusterTestCase):
     default_sites = ("stadium", "studio")
     removed_fields: tuple[str, ...] = ()
 
-    @classmethod
-    def setUpClass(cls):
-        super().setUpClass()
-        directory = cls.cluster.work_directory
-        artifact = f"org.openapitools:openapi-generator-cli:{GENERATOR_VERSION}"
-        goal = f"{DEPENDENCY_PLUGIN}:copy"
-        run_program("mvn", "-B", "-q", "-N", goal, f"-Dartifact={artifact}", f"-DoutputDirectory={directory}")
-        cls.generator_jar = directory / f"openapi-generator-cli-{GENERATOR_VERSION}.jar"
-        cls.document_file = directory / "openapi.yaml"
-        document = cls.cluster.domains["a"].send_once("GET", "/v1/openapi.yaml", None).text
-        cls.document_file.write_text(remove_fields(document, cls.removed_fields))
-
     def generate_client(self, language):
-        directory = self.cluster.work_directory / language
-        run_program(
-            "java", "-jar", self.generator_jar, "generate", "-i", self.document_file, "-g", language, "-o", directory
-        )
-        return directory
+        document = remove_fields(self.origin.send_once("GET", "/v1/openapi.yaml", None).text, self.removed_fields)
+        return generate_client(document, language, self.cluster.work_directory / language)
 
     def assert_example_books_and_lists(self, prefix, *command, **variables):
         environment = os.environ | variables

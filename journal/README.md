@@ -106,6 +106,7 @@
 - [Spreading descriptors](decisions/descriptor-spread.md)
 - [Carrier operations](decisions/carrier-operations.md)
 - [Web console](decisions/console.md)
+- [The gateway keeps no record of a booking](decisions/gateway.md)
 - [Schedule files](decisions/schedule-files.md)
 - [Syncing a revised schedule (94677eb)](decisions/schedule-sync.md)
 - [Revised sheets](decisions/revised-sheets.md)

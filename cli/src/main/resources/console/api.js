@@ -5,8 +5,8 @@ const POLL_TIMEOUT_MS = 10_000;
 
 /** Read once: a later sign-in in another tab may be that of another customer than this page shows. */
 let sessionToken = localStorage.getItem(TOKEN_STORAGE_KEY);
-/** Starts this console again, apart from its port. */
-let consoleCommand = "bwbroker console --dir DIR";
+/** Starts this console again, apart from its port. Empty for a gateway, which alone uses HTTPS. */
+let consoleCommand = location.protocol === "https:" ? "" : "bwbroker console --dir DIR";
 
 /** The server answered with the HTTP status `status`. */
 export class ApiError extends Error {
@@ -37,14 +37,19 @@ export async function callApi(operation, parameters = {}, secret = sessionToken)
   }).catch(() => {
     // The purchases without an answer are in `localStorage`, which another port does not share.
     throw new Error(
-      `The console's process does not answer. Run "${consoleCommand} --port ${location.port}", and open the link that it prints.`,
+      consoleCommand
+        ? `The console's process does not answer. Run "${consoleCommand} --port ${location.port}", and open the link that it prints.`
+        : "The gateway does not answer.",
     );
   });
   const body = await response.json();
   if (response.status === 401) {
+    const remedy = consoleCommand
+      ? 'Open the last one that "bwbroker console" has printed.'
+      : "Get a new one from the gateway's /v1/console-link.";
     const advice =
       sessionToken === localStorage.getItem(TOKEN_STORAGE_KEY)
-        ? 'Each link works once, and only for the run that printed it. Open the last one that "bwbroker console" has printed.'
+        ? `Each link works once, and only for the run that printed it. ${remedy}`
         : "Another tab has signed in since. Reload this page.";
     throw new ApiError(401, `This page is not signed in. ${advice}`);
   }

@@ -14,6 +14,7 @@ import io.bwbroker.cli.carrier.CarrierCommand;
 import io.bwbroker.cli.carrier.NodeCommand;
 import io.bwbroker.cli.carrier.reconcile.ReconcileCommand;
 import io.bwbroker.cli.console.ConsoleCommand;
+import io.bwbroker.cli.gateway.GatewayCommand;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.core.api.InvalidInputException;
@@ -53,6 +54,7 @@ public final class Main {
             BookCommand.class,
             StatementCommand.class,
             ConsoleCommand.class,
+            GatewayCommand.class,
             ReconcileCommand.class);
     /** These need all other commands. */
     private static final List<Class<?>> HELP_COMMANDS =

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends calls to the nodes of one domain, and repeats them until the answer is final. Thread-safe. */
@@ -81,8 +82,12 @@ final class Transport implements AutoCloseable {
 
     /** Returns the first response whose status is not 202, 429 or 5xx. */
     <T> HttpResponse<T> send(HttpCall call, BodyHandler<T> handler) {
+        return send(call, handler, RetryRules::isFinal);
+    }
+
+    <T> HttpResponse<T> send(HttpCall call, BodyHandler<T> handler, IntPredicate isFinalStatus) {
         try {
-            return sendWithRetries(call, handler);
+            return sendWithRetries(call, handler, isFinalStatus);
         } catch (InterruptedException interruption) {
             throw createInterruption(interruption);
         }
@@ -130,7 +135,8 @@ final class Transport implements AutoCloseable {
         nodes.forEach(NodeConnection::close);
     }
 
-    private <T> HttpResponse<T> sendWithRetries(HttpCall call, BodyHandler<T> handler) throws InterruptedException {
+    private <T> HttpResponse<T> sendWithRetries(HttpCall call, BodyHandler<T> handler, IntPredicate isFinalStatus)
+            throws InterruptedException {
         long startNanos = System.nanoTime();
         long deadlineNanos = startNanos + timeout.toNanos();
         Duration silenceTimeout = RetryRules.SILENCE_TIMEOUT;
@@ -159,7 +165,7 @@ final class Transport implements AutoCloseable {
                 if (!followLeaderHint(response) && status >= 500) {
                     selectNextNode(index);
                 }
-                if (RetryRules.isFinal(status)) {
+                if (isFinalStatus.test(status)) {
                     answered = true;
                     if (status == 404 && maybeExecutedEarlier && isOperatorRemoval(call)) {
                         throw new OutcomeUnknownException(
@@ -234,7 +240,11 @@ final class Transport implements AutoCloseable {
             return request.method(call.method(), BodyPublishers.noBody()).build();
         }
         return request.header("Content-Type", "application/json")
-                .method(call.method(), BodyPublishers.ofString(Json.write(body)))
+                .method(
+                        call.method(),
+                        body instanceof byte[] bytes
+                                ? BodyPublishers.ofByteArray(bytes)
+                                : BodyPublishers.ofString(Json.write(body)))
                 .build();
     }
 

@@ -48,7 +48,7 @@ class ArchitectureTest {
             image
             client
             cli.support cli.support.text cli.support.nodes cli.booking cli.booking.schedule cli.booking.statement
-                cli.console cli.carrier.reconcile cli.carrier cli
+                cli.console cli.gateway cli.carrier.reconcile cli.carrier cli
             lab.topology lab.load lab.cluster lab.audit lab.bench lab.chaos lab.demo lab
             """.strip().split("\\s+"));
 

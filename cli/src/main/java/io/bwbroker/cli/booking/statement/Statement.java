@@ -74,7 +74,7 @@ public final class Statement {
         }
     }
 
-    private record Entry(
+    public record Entry(
             Instant time, String reservationId, String carrier, String group, boolean credit, long micros) {}
 
     private final Options options;
@@ -179,6 +179,13 @@ public final class Statement {
                 .toList();
     }
 
+    /** Returns the charges and credits of an itemized statement, in order. */
+    public synchronized List<Entry> listEntries() {
+        return entries.stream()
+                .sorted(Comparator.comparing(Entry::time).thenComparing(Entry::reservationId))
+                .toList();
+    }
+
     public synchronized void write(Appendable output, String currency) throws IOException {
         if (options.itemized()) {
             writeEntries(output, currency);
@@ -246,8 +253,7 @@ public final class Statement {
                 "net_micros",
                 "net",
                 "currency");
-        entries.sort(Comparator.comparing(Entry::time).thenComparing(Entry::reservationId));
-        for (Entry entry : entries) {
+        for (Entry entry : listEntries()) {
             long netMicros = entry.credit() ? -entry.micros() : entry.micros();
             writeEntryRow(
                     output,

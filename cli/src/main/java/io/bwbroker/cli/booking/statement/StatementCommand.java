@@ -1,9 +1,7 @@
 package io.bwbroker.cli.booking.statement;
 
-import io.bwbroker.cli.booking.LabelOptions;
 import io.bwbroker.cli.booking.SilentDomains;
 import io.bwbroker.cli.support.Connection;
-import io.bwbroker.cli.support.text.PeriodOptions;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.RetryRules;
 import java.io.IOException;
@@ -13,7 +11,6 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 @Command(name = "statement", description = "Prints a period's charges and credits by carrier, date or label as CSV.")
@@ -21,36 +18,19 @@ public final class StatementCommand implements Callable<Integer> {
     @Mixin
     private Connection connection = new Connection();
 
-    @Option(names = "--itemized", description = "Print one row for each charge and credit.")
-    private boolean itemized;
-
-    @Option(
-            names = "--group-by",
-            paramLabel = "NAME",
-            description = "carrier (the default), date, or the name of a label.")
-    private String grouping = Statement.CARRIER_GROUPING;
-
-    @Option(names = "--by-service-date", description = "Date charges and credits by the start of their feed.")
-    private boolean byServiceDate;
-
     @Mixin
-    private LabelOptions labelOptions = new LabelOptions();
-
-    @Mixin
-    private PeriodOptions periodOptions = new PeriodOptions();
+    private StatementOptions options = new StatementOptions();
 
     @Spec
     private CommandSpec command = CommandSpec.create();
 
     @Override
     public Integer call() throws IOException {
-        Statement statement = new Statement(new Statement.Options(
-                periodOptions.parsePeriod(), byServiceDate, grouping, periodOptions.getZone(), itemized));
+        Statement statement = new Statement(options.parseOptions());
         try (FederationClient federation = connection.openFederation()) {
             federation.awaitSilentDomains(RetryRules.RESPONSE_TIMEOUT);
             federation.omitSilentOrigins();
-            statement.addFromOrigins(
-                    federation, List.of(), labelOptions.parseLabels().isEmpty() ? null : labelOptions::matchesLabels);
+            statement.addFromOrigins(federation, List.of(), options.parseLabelFilter());
             statement.write(
                     command.commandLine().getOut(), federation.getDirectory().currency());
             command.commandLine().getOut().flush();
@@ -64,8 +44,8 @@ public final class StatementCommand implements Callable<Integer> {
         if (statement.listLines().stream().map(Statement.Line::group).toList().equals(List.of("", "TOTAL"))) {
             command.commandLine()
                     .getErr()
-                    .println("warning: no reservation has the label " + grouping
-                            + "; `bwbroker get ID` shows the labels of one");
+                    .println("warning: no reservation has the label "
+                            + options.parseOptions().grouping() + "; `bwbroker get ID` shows the labels of one");
         }
         if (statement.getUnsettledCount() > 0) {
             command.commandLine()

@@ -1,0 +1,139 @@
+package io.bwbroker.cli.gateway;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.bwbroker.cli.gateway.Answer.Rejection;
+import io.bwbroker.client.BrokerException;
+import io.bwbroker.client.RelayClient;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.collections.LongHashSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One domain in which the customer has a token. Its events show which IDs it has, and whether it answers. Thread-safe. */
+final class Origin {
+    /** Names the origin in a response, and selects it in a request. */
+    static final String HEADER = "Broker-Origin";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Origin.class);
+    private static final int EVENT_PAGE_SIZE = 1000;
+    private static final int POLL_WAIT_S = 4;
+    /** Each poll costs the origin a log entry, and would return at once during a burst. */
+    private static final Duration POLL_PAUSE = Duration.ofMillis(250);
+
+    private final String id;
+    private final RelayClient client;
+
+    @GuardedBy("this")
+    private final LongHashSet requestIdFingerprints = new LongHashSet();
+
+    private volatile long lastSeq;
+    private volatile boolean isDown;
+    private volatile boolean isIndexed;
+
+    Origin(String id, RelayClient client) {
+        this.id = id;
+        this.client = client;
+    }
+
+    String getId() {
+        return id;
+    }
+
+    /** The origin has at least this event. */
+    long getLastSeq() {
+        return lastSeq;
+    }
+
+    boolean isDown() {
+        return isDown;
+    }
+
+    /** Returns whether {@link #hasRequest} covers the origin's history, up to its last answer. */
+    boolean isIndexed() {
+        return isIndexed;
+    }
+
+    synchronized boolean hasRequest(String requestId) {
+        return requestIdFingerprints.contains(computeFingerprint(requestId));
+    }
+
+    synchronized void addRequest(String requestId) {
+        requestIdFingerprints.add(computeFingerprint(requestId));
+    }
+
+    Answer sendCall(Call call) {
+        return sendCall(call.method(), Call.formatTarget(call.path(), call.query()), call.body());
+    }
+
+    Answer sendGet(String target) {
+        return sendCall("GET", target, new byte[0]);
+    }
+
+    Answer sendCall(String method, String target, byte[] body) {
+        HttpResponse<byte[]> response = client.relayCall(method, target, body);
+        if (response.statusCode() == 401) {
+            throw new BrokerException("domain " + id + " has rejected the customer token in cluster.json");
+        }
+        Map<String, String> headers = new HashMap<>(Map.of(HEADER, id));
+        for (String name : List.of("Content-Type", "Retry-After")) {
+            response.headers().firstValue(name).ifPresent(value -> headers.put(name, value));
+        }
+        return new Answer(response.statusCode(), headers, response.body());
+    }
+
+    JsonNode fetchEvents(long afterSeq, int waitS) {
+        return sendGet("/v1/events?after=" + afterSeq + "&wait_s=" + waitS).requireJson();
+    }
+
+    /** It lasts until the next answer to {@link #followEvents}. */
+    void markDown(String cause) {
+        if (!isDown) {
+            isDown = true;
+            LOG.warn("Domain {} does not answer: {}", id, cause);
+        }
+    }
+
+    /** Never returns. */
+    void followEvents(Runnable onChange) throws InterruptedException {
+        while (true) {
+            boolean hasMore = false;
+            try {
+                hasMore = indexNextEvents();
+            } catch (Rejection rejection) {
+                LOG.warn("Domain {} has answered a poll of its events with {}", id, rejection.answer.status());
+                Thread.sleep(Duration.ofSeconds(1));
+            } catch (BrokerException failure) {
+
+                markDown(String.valueOf(failure.getMessage()));
+            }
+            onChange.run();
+            Thread.sleep(hasMore ? Duration.ZERO : POLL_PAUSE);
+        }
+    }
+
+    /** Returns whether the page was full. */
+    private boolean indexNextEvents() {
+        JsonNode page = fetchEvents(lastSeq, isIndexed && !isDown ? POLL_WAIT_S : 0);
+        page.path("events").forEach(event -> addRequest(event.path("request_id").asText()));
+        lastSeq = page.path("next").asLong();
+        boolean isFull = page.path("events").size() >= EVENT_PAGE_SIZE;
+        if (!isFull) {
+            isIndexed = true;
+        }
+        if (isDown) {
+            isDown = false;
+            LOG.info("Domain {} answers again", id);
+        }
+        return isFull;
+    }
+
+    private static long computeFingerprint(String requestId) {
+        return Hashing.farmHashFingerprint64().hashUnencodedChars(requestId).asLong();
+    }
+}
