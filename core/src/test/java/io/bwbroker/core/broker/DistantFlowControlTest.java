@@ -66,6 +66,21 @@ class DistantFlowControlTest {
     }
 
     @Test
+    void regainsItsRateAfterLastingCongestion() {
+        OverloadModel model = createModel(1);
+        Client client = model.createClient("jelvane", "z");
+        model.hub.setupsPerS = 20;
+        model.runFor(8000, () -> client.reserve(model.nowMs % 20 == 0 ? 1 : 0));
+        model.hub.setupsPerS = 100_000;
+
+        model.runFor(3500, () -> client.reserve(1));
+        client.maxLatencyMs = 0;
+        model.runFor(1000, () -> client.reserve(1));
+
+        assertThat(client.maxLatencyMs).isBetween(FLOOR_MS, FLOOR_MS + 10);
+    }
+
+    @Test
     void lateAnswerDuringTrickleDoesNotSlowNextBurst() {
         OverloadModel model = createModel(1);
         Client client = model.createClient("jelvane", "z");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bwbroker.simulation.benchmark.Race.Shape;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ContentionTest {
@@ -19,6 +20,13 @@ class ContentionTest {
                 assertThat(result.retryCount()).as("%s", race).isZero();
             }
         }
+    }
+
+    /** A hold lasts longer than a request may wait for it at a link. */
+    @ParameterizedTest
+    @EnumSource(Shape.class)
+    void distanceCausesNoTimeout(Shape shape) {
+        assertNoTimeout(new Race(shape, 75_000, 12_000), 0);
     }
 
     /** A domain takes 2 to 5 ms for a signal, or a replication round 1 s. */

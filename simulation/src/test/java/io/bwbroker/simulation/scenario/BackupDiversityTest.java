@@ -80,6 +80,24 @@ class BackupDiversityTest {
         assertThat(quote.getReservationsList().getLast().hasRefusal()).isTrue();
     }
 
+    /** The only route for a whole backup is the fourth that is quoted, and each quote takes 300 ms. */
+    @Test
+    void distanceDoesNotSplitABackup() {
+        FeedScenario feeds = reserveOnTwoRoutes(new FeedScenario(2, true, spec -> {
+            for (String id : List.of("e", "f", "g")) {
+                spec.addDomain(id, 1).addLink(id, id, "d0", 1).addLink(id + "z", id, "z", 1);
+            }
+            spec.addDomain("h", 1).addDomain("i", 1);
+            spec.addLink("h", "h", "d0", 10_000).addLink("hi", "h", "i", 10_000).addLink("iz", "i", "z", 10_000);
+        }));
+        List.of("e", "f", "g", "h")
+                .forEach(id -> feeds.scenario.federation.getNetwork().setDelayUs("d0", id, 150_000));
+
+        feeds.revise(ADD_BACKUP.toBuilder());
+
+        assertThat(feeds.listLive(true)).hasSize(1);
+    }
+
     @Test
     void revisionQuotesOnlyTheMembersThatItCanSplit() {
         FeedScenario feeds = reserveOnTwoRoutes(3);
@@ -181,7 +199,10 @@ class BackupDiversityTest {
 
     /** The match crosses a, and its extra time "moved" crosses b. */
     private static FeedScenario reserveOnTwoRoutes(int routeCount) {
-        FeedScenario feeds = new FeedScenario(routeCount, true);
+        return reserveOnTwoRoutes(new FeedScenario(routeCount, true));
+    }
+
+    private static FeedScenario reserveOnTwoRoutes(FeedScenario feeds) {
         feeds.reserve("feed", createRequest().setPath(createPath("a", "az")));
         feeds.extend("extra", "feed");
         feeds.reserve(

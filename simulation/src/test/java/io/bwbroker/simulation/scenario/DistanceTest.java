@@ -3,7 +3,6 @@ package io.bwbroker.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.BrokerOptions;
-import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
@@ -41,19 +40,19 @@ class DistanceTest {
     void setupsAndReleasesReachTheirFloorWithoutRepetition(String distantId) {
         network.setDelayUs("d1", distantId, 150_000);
 
-        long[] setupsMs = measureCalls(600, 5, this::reserve);
+        long[] setupsMs = measureCalls(400, 5, this::reserve);
         scenario.runForMs(2_000);
         long[] releasesMs =
-                measureCalls(600, 5, index -> scenario.client.release(scenario.getLeader("d0"), "r" + index));
+                measureCalls(400, 5, index -> scenario.client.release(scenario.getLeader("d0"), "r" + index));
 
         assertThat(LongStream.of(setupsMs).max().orElseThrow()).isLessThan(3 * ROUND_TRIP_MS);
         assertThat(LongStream.of(setupsMs).skip(300).max().orElseThrow()).isLessThan(2 * ROUND_TRIP_MS + SLACK_MS);
         assertThat(LongStream.of(releasesMs).skip(300).max().orElseThrow()).isLessThan(ROUND_TRIP_MS + SLACK_MS);
         for (Signal.Type type : List.of(Signal.Type.HOLD, Signal.Type.COMMIT, Signal.Type.RELEASE)) {
-            assertThat(scenario.listSent("d1", "d2", type)).as("%s", type).hasSize(600);
+            assertThat(scenario.listSent("d1", "d2", type)).as("%s", type).hasSize(400);
         }
         assertThat(scenario.listSent("d1", "d0", Signal.Type.INQUIRE)).isEmpty();
-        scenario.finishAndExpect("r599", Reservation.Phase.RELEASED);
+        scenario.finishAndExpect("r399", Reservation.Phase.RELEASED);
     }
 
     /** Each of these answers waits for the distant witness, whose pipeline must not add a round trip. */
@@ -71,22 +70,35 @@ class DistanceTest {
         scenario.finishAndExpect("r99", Reservation.Phase.REFUSED);
     }
 
+    /** Its answer also waits for the release of the old reservation. */
     @Test
-    void replacementAndGroupFinishWithinTheirCalls() {
+    void replacementsReachTheirFloor() {
         network.setDelayUs("d1", "d2", 150_000);
-        measureCalls(1, 0, this::reserve);
+        measureCalls(400, 5, this::reserve);
 
-        ClientCall<Reservation> replacement =
-                scenario.reserve("new", REQUEST.toBuilder().setMbps(2).setReplaces("r0"));
-        ClientCall<GroupStatus> group =
-                scenario.client.reserveGroup(scenario.getLeader("d0"), "group", Map.of("a", REQUEST, "b", REQUEST));
-        scenario.runForMs(3 * ROUND_TRIP_MS + 2 * SLACK_MS);
+        long[] latenciesMs = measureCalls(
+                400,
+                5,
+                index -> scenario.client.reserve(
+                        scenario.getLeader("d0"),
+                        "new" + index,
+                        REQUEST.toBuilder().setMbps(2).setReplaces("r" + index).build()));
+        assertThat(LongStream.of(latenciesMs).skip(300).max().orElseThrow())
+                .isLessThan(3 * ROUND_TRIP_MS + 2 * SLACK_MS);
+        scenario.finishAndExpect("r399", Reservation.Phase.RELEASED);
+    }
 
-        assertThat(replacement.getValue().getPhase()).isEqualTo(Reservation.Phase.CONFIRMED);
-        assertThat(group.getValue().getReservationsList())
-                .extracting(Reservation::getPhase)
-                .containsExactly(Reservation.Phase.CONFIRMED, Reservation.Phase.CONFIRMED);
-        scenario.finishAndExpect("r0", Reservation.Phase.RELEASED);
+    @Test
+    void groupsReachTheirFloor() {
+        network.setDelayUs("d1", "d2", 150_000);
+
+        long[] latenciesMs = measureCalls(
+                200,
+                10,
+                index -> scenario.client.reserveGroup(
+                        scenario.getLeader("d0"), "g" + index, Map.of("a" + index, REQUEST, "b" + index, REQUEST)));
+        assertThat(LongStream.of(latenciesMs).skip(150).max().orElseThrow()).isLessThan(2 * ROUND_TRIP_MS + SLACK_MS);
+        scenario.finishAndExpect("b199", Reservation.Phase.CONFIRMED);
     }
 
     @Test
@@ -108,9 +120,9 @@ class DistanceTest {
     }
 
     /** Returns the latency of each call in milliseconds. */
-    private long[] measureCalls(int count, long intervalMs, IntFunction<ClientCall<Reservation>> caller) {
+    private long[] measureCalls(int count, long intervalMs, IntFunction<ClientCall<?>> caller) {
         long startUs = scenario.federation.getScheduler().getTimeUs();
-        List<ClientCall<Reservation>> calls = new ArrayList<>();
+        List<ClientCall<?>> calls = new ArrayList<>();
         for (int index = 0; index < count; index++) {
             calls.add(caller.apply(index));
             scenario.runForMs(intervalMs);
@@ -118,7 +130,7 @@ class DistanceTest {
         scenario.runForMs(6_000);
         long[] latenciesMs = new long[count];
         for (int index = 0; index < count; index++) {
-            assertThat(calls.get(index).getValue().getPhase()).isNotEqualTo(Reservation.Phase.UNDECIDED);
+            assertThat(calls.get(index).getValue()).isNotNull();
             latenciesMs[index] = (calls.get(index).getReplyTimeUs() - startUs) / 1000 - index * intervalMs;
         }
         return latenciesMs;

@@ -24,6 +24,9 @@ final class CongestionWindow {
     /** The period at which all origins, by their clocks, let the queues in the domains drain. */
     private static final long DRAIN_PERIOD_MS = 4000;
 
+    /** Under lasting congestion, a late answer arrives within this many target round trips. */
+    private static final int RECOVERY_ROUND_TRIP_COUNT = 4;
+
     private static final int MAX_ROUTE_COUNT = 256;
 
     /** The least round trip of one route. */
@@ -123,6 +126,10 @@ final class CongestionWindow {
         lastDistanceMs = Math.min(reportedDistanceMs, baseMs);
         targetMs = 2 * (baseMs - lastDistanceMs) + targetDelayMs.getAsInt() + extraDelayMs;
         double change = 1 - (double) roundTripMs / getTargetMs();
+        if (change > 0 && nowMs - lastDecreaseMs > RECOVERY_ROUND_TRIP_COUNT * getTargetMs()) {
+            // The congestion has ended, so the window grows as fast for each answer as that of a short path.
+            change = Math.min(1, change * getTargetMs() / Math.max(1, targetMs));
+        }
         // A wrong guess costs a round trip, so a delay that is shorter than the distance leaves the unused part of the
         // window.
         changeSize(change, roundTripMs - getTargetMs() > lastDistanceMs ? activeCount : Integer.MAX_VALUE, nowMs);
