@@ -33,6 +33,7 @@
 - [Overload: retransmission, shedding and the deadline](decisions/overload.md)
 - [Flow control: a queue at the origin behind a window](decisions/flow-control.md)
 - [Credit instead of delay-based windows](decisions/credit.md)
+- [Distance: windows from each path's rate and round trip](decisions/distance.md)
 - [A deadline that counts from the last progress](decisions/progress-deadline.md)
 - [The entry interval, and the second after a peak](decisions/entry-interval.md)
 - [Thousands of followers of one event feed](decisions/event-followers.md)
