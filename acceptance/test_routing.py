@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from acceptance.case import ClusterTestCase
 from acceptance.cluster import pause_nodes
+from acceptance.times import wait_until
 from acceptance.topologies import MESH, TRANSIT_IDS
 
 LONG_PATH = ["west-long1", "long1-long2", "long2-east"]
@@ -22,10 +23,19 @@ class RoutingTest(ClusterTestCase):
         for transit_id in transit_ids:
             self.assertEqual(self.assert_confirmed(path=create_path(transit_id))["path"], create_path(transit_id))
 
-    def test_load_spreads_over_the_shortest_routes(self):
+    def test_load_spreads_over_equal_routes(self):
         # Congestion reports of other tests may bias the choice for a few seconds, so this uses the other direction.
-        reservations = [self.assert_confirmed(source="site-east", destination="site-west", mbps=1) for _ in range(270)]
-        route_counts = Counter(reservation["hops"][1]["domain"] for reservation in reservations)
+        def book_transit():
+            return self.assert_confirmed(source="site-east", destination="site-west", mbps=1)["hops"][1]["domain"]
+
+        priced_ids = set()
+
+        def has_used_every_route():
+            priced_ids.add(book_transit())
+            return len(priced_ids) == len(TRANSIT_IDS)
+
+        wait_until("the origin knows the price of every route", has_used_every_route, interval_s=0.2)
+        route_counts = Counter(book_transit() for _ in range(270))
         self.assertCountEqual(route_counts, TRANSIT_IDS)
         self.assertLess(max(route_counts.values()), 70, route_counts)
 

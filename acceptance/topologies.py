@@ -46,8 +46,11 @@ RING = create_topology(
 TRANSIT_IDS = [f"t{index}" for index in range(9)]
 MESH = create_topology(
     [
-        create_domain(domain_id, 1, 100 + index, 70_001 + index)
-        for index, domain_id in enumerate(["west", "east", "long1", "long2", "isolated", *TRANSIT_IDS])
+        *(
+            create_domain(domain_id, 1, 100 + index, 70_001 + index)
+            for index, domain_id in enumerate(["west", "east", "long1", "long2", "isolated"])
+        ),
+        *(create_domain(domain_id, 1, 105, 70_006) for domain_id in TRANSIT_IDS),
     ],
     [
         *(create_link(f"west-{transit}", "west", transit, transit, 100_000) for transit in TRANSIT_IDS),

@@ -12,6 +12,7 @@
 - [One transaction and one outbox](decisions/transaction-and-outbox.md)
 - [Two replication rounds](decisions/two-rounds.md)
 - [A complete route search](decisions/route-search.md)
+- [Routes by price and delay](decisions/route-prices.md)
 - [Wrong clocks, and the time of a release](decisions/wrong-clocks.md)
 - [False outages and terminations](decisions/claimed-disruptions.md)
 

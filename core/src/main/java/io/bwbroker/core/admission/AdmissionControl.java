@@ -8,12 +8,14 @@ import io.bwbroker.core.model.codec.Load;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.routing.Topology;
+import io.bwbroker.core.model.tariff.ListPrices;
 import io.bwbroker.core.model.tariff.PricedParts;
 import io.bwbroker.core.model.tariff.Purchase;
 import io.bwbroker.core.model.tariff.Tariff;
 import io.bwbroker.proto.Admission;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.ListPrice;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.PriceScope;
 import io.bwbroker.proto.PricedPart;
@@ -92,14 +94,16 @@ public final class AdmissionControl {
                 : new Verdict.Refused(refusal.build());
     }
 
-    /** Returns which other upstream neighbours would get the price that {@code local} gets. */
+    /** Returns the rates that {@code local} pays, and which other upstream neighbours would pay the same. */
     public PriceScope getPriceScope(LocalAttempt local) {
-        return ratedNeighbours.size() > MAX_EXCEPTED_NEIGHBOURS || ratedNeighbours.contains(local.getUpstreamDomain())
-                ? PriceScope.getDefaultInstance()
-                : PriceScope.newBuilder()
-                        .setIsDefault(true)
-                        .addAllExceptedNeighbours(ratedNeighbours)
-                        .build();
+        PriceScope.Builder scope = PriceScope.newBuilder();
+        if (ratedNeighbours.size() <= MAX_EXCEPTED_NEIGHBOURS && !ratedNeighbours.contains(local.getUpstreamDomain())) {
+            scope.setIsDefault(true).addAllExceptedNeighbours(ratedNeighbours);
+        }
+        ListPrice price = tariff.createListPrice(local.getUpstreamDomain(), local.getStartS())
+                .setSetupFeeMicros(terms.getPricing().getSetupFeeMicros())
+                .build();
+        return (ListPrices.isInRange(price) ? scope.setListPrice(price) : scope).build();
     }
 
     /** Returns whether one neighbour may have these unresolved holds. */

@@ -9,6 +9,7 @@ import io.bwbroker.core.model.codec.AttemptSignal;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.names.Identifiers;
+import io.bwbroker.core.model.tariff.ListPrices;
 import io.bwbroker.core.model.tariff.PricedParts;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptContext;
@@ -197,7 +198,8 @@ public final class SignalValidator {
         return signal.getPriceScopesCount() <= signal.getOffersCount()
                 && signal.getPriceScopesList().stream()
                         .allMatch(scope -> areValidNames(
-                                scope.getExceptedNeighboursList(), AdmissionControl.MAX_EXCEPTED_NEIGHBOURS));
+                                        scope.getExceptedNeighboursList(), AdmissionControl.MAX_EXCEPTED_NEIGHBOURS)
+                                && (!scope.hasListPrice() || ListPrices.isInRange(scope.getListPrice())));
     }
 
     private static boolean areValidNames(List<String> names, int maxCount) {

@@ -222,7 +222,7 @@ class DepositContentTest {
 
         assertThat(listEvents())
                 .filteredOn(event -> event.startsWith("IMPAIRED") || event.startsWith("RESTORED"))
-                .containsExactly("IMPAIRED feed outage a", "RESTORED feed reroute a");
+                .containsExactly("IMPAIRED feed outage " + linkId, "RESTORED feed reroute " + linkId);
     }
 
     /** The first recovery leaves the event of the lasting outage to the link's owner. */

@@ -40,15 +40,25 @@ class LinkRuleTest {
                 "links[0].endsWith('n3') && links[1].contains('t5')",
                 "links.all(link, link.matches('n3|t5'))",
                 "links.all(link, link in ['in3', 'out5'])",
-                "!links.exists(link, 'in3' != link && link != 'out5')",
+                "!links.exists(link, 'in3' != link && link != 'out5')"
+            })
+    void onlyRouteThatMeetsTheRuleIsFound(String expression) {
+        assertThat(reserveWithRule(expression, 7).getPathList()).containsExactly("in3", "out5");
+    }
+
+    /** Such a rule excludes one of the 49 routes at a time, in random order. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
                 "links[0] + links[1] == 'in3out5'",
                 "links.all(link, 'in3 out5'.contains(link))",
                 "links.map(link, link + '!') == ['in3!', 'out5!']",
                 "['in3', 'out5'].all(name, name in links)",
                 "[links].all(list, list == ['in3', 'out5'])"
             })
-    void onlyRouteThatMeetsTheRuleIsFound(String expression) {
-        assertThat(reserveWithRule(expression, 7).getPathList()).containsExactly("in3", "out5");
+    void onlyRouteThatMeetsARuleWithoutAnalysisIsFound(String expression) {
+        assertThat(reserveUntilFinal(createParallelLinks(7), expression).getPathList())
+                .containsExactly("in3", "out5");
     }
 
     /** Only a search of all 4,900 routes could show that none meets this rule. */

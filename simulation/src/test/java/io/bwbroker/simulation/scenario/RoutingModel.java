@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Builds a network, and computes by exhaustive search which routes it admits for {@link #MBPS} and one hour. */
@@ -29,6 +30,16 @@ final class RoutingModel {
     /** The first links form a tree. Each domain has a price of 1 to 100 micros. */
     static RoutingModel createRandom(
             Random random, int domainCount, int linkCount, double narrowShare, double oneWayShare) {
+        return createRandom(random, domainCount, linkCount, narrowShare, oneWayShare, UnaryOperator.identity());
+    }
+
+    static RoutingModel createRandom(
+            Random random,
+            int domainCount,
+            int linkCount,
+            double narrowShare,
+            double oneWayShare,
+            UnaryOperator<Link> editLink) {
         RoutingModel model = new RoutingModel();
         for (int i = 0; i < domainCount; i++) {
             model.addDomain("d" + i, 1 + random.nextInt(100));
@@ -42,7 +53,10 @@ final class RoutingModel {
                     .setB("d" + b)
                     .setOneWay(random.nextDouble() < oneWayShare)
                     .build();
-            model.addLink(link, random.nextBoolean() ? link.getA() : link.getB(), random.nextDouble() < narrowShare);
+            model.addLink(
+                    editLink.apply(link),
+                    random.nextBoolean() ? link.getA() : link.getB(),
+                    random.nextDouble() < narrowShare);
         }
         return model;
     }
@@ -131,9 +145,15 @@ final class RoutingModel {
     }
 
     List<Route> listAdmittedRoutes(String originId, String lastId) {
-        return streamRoutes(new Route(List.of(originId), List.of()), lastId)
+        return listAllRoutes(originId, lastId).stream()
+                .filter(route -> Collections.disjoint(route.links(), narrowLinkIds))
                 .filter(route -> rules.stream().allMatch(rule -> rule.test(route)))
                 .toList();
+    }
+
+    /** Also returns the routes that are refused. */
+    List<Route> listAllRoutes(String originId, String lastId) {
+        return streamRoutes(new Route(List.of(originId), List.of()), lastId).toList();
     }
 
     long computePriceMicros(Route route) {
@@ -149,7 +169,7 @@ final class RoutingModel {
             Map.copyOf(pricesMicros).forEach((from, priceMicros) -> {
                 for (Link link : spec.listLinks()) {
                     String to = findNextDomain(from, link);
-                    if (to != null) {
+                    if (to != null && !narrowLinkIds.contains(link.getId())) {
                         pricesMicros.merge(to, priceMicros + getPriceMicros(to, from), Math::min);
                     }
                 }
@@ -176,11 +196,8 @@ final class RoutingModel {
         });
     }
 
-    /** Returns null if {@code link} cannot carry the request from {@code domainId}. */
-    private String findNextDomain(String domainId, Link link) {
-        if (narrowLinkIds.contains(link.getId())) {
-            return null;
-        }
+    /** Returns null if {@code link} does not lead out of {@code domainId}. */
+    private static String findNextDomain(String domainId, Link link) {
         if (link.getA().equals(domainId)) {
             return link.getB();
         }

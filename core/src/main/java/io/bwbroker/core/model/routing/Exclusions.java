@@ -21,7 +21,11 @@ public record Exclusions(Set<String> links, Set<String> domains, Set<Border> bor
     }
 
     public Exclusions withDomain(String domainId) {
-        return new Exclusions(links, addAll(domains, List.of(domainId)), borders);
+        return withDomains(List.of(domainId));
+    }
+
+    public Exclusions withDomains(Collection<String> domainIds) {
+        return domainIds.isEmpty() ? this : new Exclusions(links, addAll(domains, domainIds), borders);
     }
 
     public Exclusions withBorder(Border border) {

@@ -111,6 +111,14 @@ public final class Topology {
         return result;
     }
 
+    List<String> listGroupLinks(String riskGroup) {
+        return linkIdsByRiskGroup.getOrDefault(riskGroup, List.of());
+    }
+
+    public boolean containsDomain(String domainId) {
+        return domainIndexes.containsKey(domainId);
+    }
+
     /** Returns the IDs of the inter-domain links that {@code domainId} owns. */
     public List<String> listOwnedLinks(String domainId) {
         return ownedLinkIds.getOrDefault(domainId, List.of());

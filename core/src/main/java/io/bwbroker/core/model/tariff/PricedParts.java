@@ -194,7 +194,12 @@ public final class PricedParts {
     private static long countSeconds(PricedPart part, int rateIndex, Block block) {
         int fromS = rateIndex == 0 ? 0 : part.getRateChangesS(rateIndex - 1);
         int toS = rateIndex < part.getRateChangesSCount() ? part.getRateChangesS(rateIndex) : SECONDS_PER_DAY;
-        return countSecondsUntil(block.getEndS(), fromS, toS) - countSecondsUntil(block.getStartS(), fromS, toS);
+        return countSeconds(fromS, toS, block.getStartS(), block.getEndS());
+    }
+
+    /** Counts the seconds of {@code [startS, endS)} whose second of the day lies in {@code [fromS, toS)}. */
+    static long countSeconds(int fromS, int toS, long startS, long endS) {
+        return countSecondsUntil(endS, fromS, toS) - countSecondsUntil(startS, fromS, toS);
     }
 
     private static long countSecondsUntil(long timeS, int fromS, int toS) {

@@ -2,6 +2,7 @@ package io.bwbroker.core.model.tariff;
 
 import com.google.common.math.LongMath;
 import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.proto.ListPrice;
 import io.bwbroker.proto.PricedPart;
 import io.bwbroker.proto.PricedPart.Block;
 import io.bwbroker.proto.Pricing;
@@ -106,6 +107,27 @@ public final class Tariff {
             timeS = untilS;
         }
         return parts;
+    }
+
+    /** Returns the rates that {@code upstreamDomain} pays around {@code timeS}, without the setup fee. */
+    public ListPrice.Builder createListPrice(String upstreamDomain, long timeS) {
+        Instant time = Instant.ofEpochSecond(timeS);
+        PricedPart profile = profiles.computeIfAbsent(
+                new ProfileKey(upstreamDomain, zone.getOffset(time).getTotalSeconds()), this::createProfile);
+        ListPrice.Builder price = ListPrice.newBuilder()
+                .addAllRateChangesS(profile.getRateChangesSList())
+                .addAllRates(profile.getRatesList());
+        if (profile.getRateChangesSCount() > 0) {
+            ZoneOffsetTransition previous = zone.previousTransition(time.plusSeconds(1));
+            ZoneOffsetTransition next = zone.nextTransition(time);
+            if (previous != null) {
+                price.setValidFromS(previous.toEpochSecond());
+            }
+            if (next != null) {
+                price.setValidUntilS(next.toEpochSecond());
+            }
+        }
+        return price;
     }
 
     private PricedPart createProfile(ProfileKey key) {

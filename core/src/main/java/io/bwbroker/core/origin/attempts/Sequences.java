@@ -27,6 +27,10 @@ public final class Sequences {
         return ++attemptCount;
     }
 
+    public long getLastSequence() {
+        return attemptCount;
+    }
+
     /** Returns a time that no other group has, because two racing groups must differ in age. */
     public long takeGroupArrivalMs() {
         long timeMs = environment.getDomainTimeMs();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.codec.DecodedAttempt;
+import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.Requests;
@@ -17,7 +18,6 @@ import io.bwbroker.core.origin.feeds.Feeds;
 import io.bwbroker.core.origin.flow.RequestQueue;
 import io.bwbroker.core.origin.routing.RouteSearch;
 import io.bwbroker.core.signalling.ReplacementProofs;
-import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
@@ -43,6 +43,12 @@ public abstract class Negotiation extends Operation {
     /** After this many refusals the next route will probably be refused too, so it is quoted before it is held. */
     private static final int MAX_UNQUOTED_REFUSALS = 8;
 
+    private static final int MIN_SHARED_SEARCH_REFUSALS = 2;
+    /** The other search may concern other links, so the waits for it are few and short. */
+    private static final int MAX_SEARCH_WAIT_COUNT = 3;
+
+    static final long MAX_SEARCH_WAIT_MS = 1000;
+
     private static final int MAX_EARLIER_REFUSALS = 16;
     /** A slow path is then known before the search for a backup ends, and a long one causes no markers. */
     private static final long MIN_MONITORED_AGE_MS = 800;
@@ -53,6 +59,7 @@ public abstract class Negotiation extends Operation {
     final RequestQueue.Permit permit;
     final Deadline deadline;
     private final RouteSearch search;
+    private final RouteSelector selector;
     private final long startMs;
     private final List<Refusal> earlierRefusals = new ArrayList<>();
 
@@ -87,6 +94,9 @@ public abstract class Negotiation extends Operation {
 
     private @Nullable AttemptRecord replacedAttemptRecord;
     private int timerGeneration;
+    private int waitCount;
+    /** The index of the present wait for another search, or -1. */
+    private int waitingIndex = -1;
 
     protected Negotiation(
             Negotiations negotiations,
@@ -94,11 +104,23 @@ public abstract class Negotiation extends Operation {
             RouteSearch search,
             RequestQueue.Permit permit,
             Deadline deadline) {
+        this(negotiations, reservation, search, permit, deadline, /* exact= */ false);
+    }
+
+    /** See {@link RouteSelector} for {@code exact}. */
+    Negotiation(
+            Negotiations negotiations,
+            Reservation reservation,
+            RouteSearch search,
+            RequestQueue.Permit permit,
+            Deadline deadline,
+            boolean exact) {
 
         this.negotiations = negotiations;
 
         this.reservation = startAtTakeover(reservation, negotiations.feeds.findReplaced(reservation));
         this.search = search;
+        this.selector = new RouteSelector(negotiations, this.reservation, search, exact);
         this.permit = permit.getPart(reservation.getDestination());
         this.deadline = deadline;
         this.startMs = negotiations.scheduler.getMonotonicMs();
@@ -184,12 +206,14 @@ public abstract class Negotiation extends Operation {
                             .feed()
                             .containsRefusedReroutes(reservation.getRequest().getReplaces());
         }
-        RouteSearch.Selection selection = selectRoute();
+        RouteSearch.Selection selection = selector.selectRoute();
         if (selection instanceof RouteSearch.Exhausted) {
+            String unmetLimit = search.describeUnmetLimit();
             refuseRequest(
                     createRefusal(
                             Refusal.Reason.NO_ROUTE,
-                            "no route leads to " + reservation.getDestination() + describeConstraint()),
+                            "no route leads to " + reservation.getDestination() + describeConstraint()
+                                    + (unmetLimit == null ? "" : ": " + unmetLimit)),
                     true);
         } else {
             followSelection(selection, false);
@@ -220,6 +244,11 @@ public abstract class Negotiation extends Operation {
             // A backup that cannot be checked in time must not cost the primary.
             search.abandonProtection();
             tryNextRoute();
+        } else if (selector.isExact() && ageMs >= Limits.DEADLINE_MS / 2 && !deadline.isDelayed(nowMs)) {
+            // Neither must a route that is only possibly cheaper.
+            if (selector.abandonOptimum(route) && quote != null && !lastRoute) {
+                tryNextRoute();
+            }
         } else {
             checkAttempts(nowMs);
         }
@@ -228,6 +257,10 @@ public abstract class Negotiation extends Operation {
     @Override
     public final void onSignal(Signal signal) {
         permit.recordSignal();
+        switch (signal.getType()) {
+            case BLOCKED, REFUSED, PROBE_REFUSED -> {}
+            default -> negotiations.longSearches.endSearch(this);
+        }
         if (signal.getType() == Signal.Type.OVERLOADED && signal.hasRefusal()) {
             onDiskFull(signal.getRefusal().getDomain());
             return;
@@ -255,21 +288,7 @@ public abstract class Negotiation extends Operation {
 
     /** Returns a new attempt on the current route, whose signals come to this operation. */
     final LocalAttempt createAttempt() {
-        Attempt attempt = Attempt.newBuilder()
-                .setTerm(negotiations.log.getTerm())
-                .setSequence(negotiations.sequences.takeSequence())
-                .addAllDomains(route.domains())
-                .addAllLinks(route.links())
-                .setCustomer(reservation.getCustomer())
-                .setRequestId(reservation.getRequestId())
-                .setSource(reservation.getSource())
-                .setDestination(reservation.getDestination())
-                .setMbps(reservation.getMbps())
-                .setStartS(reservation.getStartS())
-                .setEndS(reservation.getEndS())
-                .setArrivalMs(reservation.getArrivalMs())
-                .build();
-        DecodedAttempt decoded = DecodedAttempt.encodeAtOrigin(attempt);
+        DecodedAttempt decoded = negotiations.createAttempt(reservation, route);
         AttemptContext context = claimsReserve
                 ? getAttemptContext().toBuilder().setChangesFeed(true).build()
                 : getAttemptContext();
@@ -282,7 +301,9 @@ public abstract class Negotiation extends Operation {
                                 .build());
         negotiations.attempts.registerAttempt(local, this);
         permit.recordSend(route.domains());
-        return addReplacedAttempts(local);
+        LocalAttempt complete = addReplacedAttempts(local);
+        selector.recordAttempt(route, complete);
+        return complete;
     }
 
     /** Routes around {@code refusal} if it can. Otherwise the request is refused, but only if the refusal is recorded. */
@@ -291,13 +312,61 @@ public abstract class Negotiation extends Operation {
         if (claimReserve(refusal)) {
             return;
         }
-        negotiations.fullLinks.noteRefusal(refusal);
+        boolean shareable = selector.recordRefusal(route, refusal);
         observeRefusal(refusal);
         if (!lastRoute) {
             deadline.recordProgress();
             search.addRefusal(route, refusal);
+            if (shareable && awaitOtherSearch(refusal)) {
+                return;
+            }
         }
-        routeAround(refusal, recorded);
+        routeAround(refusal, recorded, /* recording= */ quote == null);
+    }
+
+    /** Returns true if this request waits for the refusals that another is collecting, and then routes around {@code refusal}. */
+    private boolean awaitOtherSearch(Refusal refusal) {
+        if (search.getRefusalCount() < MIN_SHARED_SEARCH_REFUSALS || !mayWaitForOtherSearch(waitCount)) {
+            return false;
+        }
+        int waitIndex = waitCount;
+        Runnable resume = () -> {
+            waitingIndex = -1;
+            deadline.recordProgress();
+            routeAround(refusal, acceptsUnrecordedRefusal(), /* recording= */ false);
+        };
+        Runnable onEnd = () -> {
+            if (waitingIndex == waitIndex) {
+                setTimer(0, resume);
+            }
+        };
+        if (!negotiations.longSearches.awaitOtherSearch(this, selector.getDemand(), onEnd)) {
+            return false;
+        }
+        abandonRoute();
+        waitingIndex = waitCount++;
+        setTimer(MAX_SEARCH_WAIT_MS, resume);
+        return true;
+    }
+
+    protected boolean mayWaitForOtherSearch(int earlierWaitCount) {
+        return earlierWaitCount < MAX_SEARCH_WAIT_COUNT;
+    }
+
+    /** Called when the negotiation has ended. */
+    final void endSearch() {
+        negotiations.longSearches.endSearch(this);
+        selector.endSurvey();
+    }
+
+    /** Learns from the votes of the current route. */
+    final void recordVotes(OfferList offers) {
+        selector.recordOffers(route, offers, List.of());
+    }
+
+    /** Records that the request takes the current route. */
+    final void recordChoice() {
+        selector.recordChoice(route);
     }
 
     /** Returns true if {@code refusal} does not count, because the request has a right to the reserve above that limit, and now tries it. */
@@ -335,6 +404,7 @@ public abstract class Negotiation extends Operation {
     }
 
     private void avoidDomain(String domainId) {
+        selector.recordUnreachableDomain(route, domainId);
         if (lastRoute) {
             abandonRoute();
             scheduleRetry(() -> tryRoute(true));
@@ -383,7 +453,8 @@ public abstract class Negotiation extends Operation {
                                 .toBuilder()
                                 .setRule("expected_terms")
                                 .build(),
-                recorded);
+                recorded,
+                /* recording= */ quote == null);
     }
 
     /** Returns the reservation with the current route and its prices. */
@@ -455,28 +526,38 @@ public abstract class Negotiation extends Operation {
 
     private void onQuoteClear(OpenSignal answered, Signal answer) {
         markReachable();
+        boolean expected =
+                selector.recordOffers(route, OfferList.copyOf(answer.getOffersList()), answer.getPriceScopesList());
         if (!Offers.areAcceptable(reservation, answer.getOffersList())) {
             refusePrice(answer, acceptsUnrecordedRefusal());
             return;
         }
         Route primary = pendingPrimary;
         abandonRoute();
-        if (primary == null) {
-            onRouteAvailable(answered, answer.getOffersList());
-        } else {
+        if (primary != null) {
             availableBackup = route;
             tryPrimary(primary);
+            return;
+        }
+        RouteSearch.Candidate better = expected || lastRoute ? null : selector.findBetterRoute(route);
+        if (better == null) {
+            onRouteAvailable(answered, answer.getOffersList());
+        } else {
+            deadline.recordProgress();
+            followSelection(better, false);
         }
     }
 
-    private void routeAround(Refusal refusal, boolean recorded) {
-        RouteSearch.Selection selection = lastRoute ? new RouteSearch.Exhausted() : selectRoute();
+    /** {@code recording} means that the refused attempt is still open, and that its recorded refusal will follow. */
+    private void routeAround(Refusal refusal, boolean recorded, boolean recording) {
+        RouteSearch.Selection selection = lastRoute ? new RouteSearch.Exhausted() : selector.selectRouteAfterRefusal();
         boolean timeout = refusal.getReason() == Refusal.Reason.TIMEOUT;
         if (selection instanceof RouteSearch.Exhausted || (timeout && selection instanceof RouteSearch.Incomplete)) {
             lastRoute = true;
+            endSearch();
             if (recorded) {
                 refuseRequest(refusal, refusal.getReason() == Refusal.Reason.PRICE);
-            } else if (quote != null) {
+            } else if (!recording) {
                 // The domains must have recorded the decisions that the client sees.
                 abandonRoute();
                 tryRoute(false);
@@ -509,17 +590,13 @@ public abstract class Negotiation extends Operation {
 
     private void tryNextRoute() {
         abandonRoute();
-        followSelection(selectRoute(), false);
+        followSelection(selector.selectRoute(), false);
     }
 
     private void retryUnreachableRoutes() {
         search.clearUnreachableBorders();
         allRoutesWereUnreachable = true;
-        followSelection(selectRoute(), true);
-    }
-
-    private RouteSearch.Selection selectRoute() {
-        return search.selectRoute(negotiations.fullLinks::avoidsFullLinks);
+        followSelection(selector.selectRoute(), true);
     }
 
     private void followSelection(RouteSearch.Selection selection, boolean wasUnreachable) {
@@ -559,7 +636,7 @@ public abstract class Negotiation extends Operation {
 
     private void tryPrimary(Route primary) {
         route = primary;
-        if (quotesFirst) {
+        if (selector.needsQuote(primary) || quotesFirst) {
             sendQuote();
         } else {
             tryRoute(recentlyUnreachable);
@@ -571,6 +648,7 @@ public abstract class Negotiation extends Operation {
         cancelTimer();
         abandonAttempts();
         pendingPrimary = null;
+        waitingIndex = -1;
         if (quote != null) {
             quote.close();
             quote = null;

@@ -2,20 +2,23 @@ package io.bwbroker.core.origin.negotiation;
 
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.codec.DecodedAttempt;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.origin.attempts.Attempts;
 import io.bwbroker.core.origin.attempts.Deadline;
 import io.bwbroker.core.origin.attempts.Sequences;
 import io.bwbroker.core.origin.feeds.Feeds;
 import io.bwbroker.core.origin.requests.RequestResolver;
-import io.bwbroker.core.origin.routing.FullLinks;
+import io.bwbroker.core.origin.routing.RouteMemory;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.RecoveryStates;
 import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Reservation;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,7 +34,9 @@ public final class Negotiations {
     final RequestResolver resolver;
     final Sequences sequences;
     final Attempts attempts;
-    final FullLinks fullLinks;
+    final RouteMemory memory;
+    final PriceSurveys surveys = new PriceSurveys(this);
+    final LongSearches longSearches = new LongSearches();
 
     private final Route localRoute;
     private final Scheduler.PeriodicCheck progressCheck;
@@ -60,7 +65,7 @@ public final class Negotiations {
         this.resolver = resolver;
         this.sequences = sequences;
         this.attempts = attempts;
-        this.fullLinks = new FullLinks(scheduler);
+        this.memory = new RouteMemory(state, scheduler);
         this.localRoute = new Route(List.of(state.getDomainId()), List.of());
         this.progressCheck = scheduler.createPeriodicCheck(this::checkProgress);
     }
@@ -83,6 +88,24 @@ public final class Negotiations {
 
     void removeNegotiation(Negotiation negotiation) {
         negotiations.remove(negotiation);
+        negotiation.endSearch();
+    }
+
+    DecodedAttempt createAttempt(Reservation reservation, Route route) {
+        return DecodedAttempt.encodeAtOrigin(Attempt.newBuilder()
+                .setTerm(log.getTerm())
+                .setSequence(sequences.takeSequence())
+                .addAllDomains(route.domains())
+                .addAllLinks(route.links())
+                .setCustomer(reservation.getCustomer())
+                .setRequestId(reservation.getRequestId())
+                .setSource(reservation.getSource())
+                .setDestination(reservation.getDestination())
+                .setMbps(reservation.getMbps())
+                .setStartS(reservation.getStartS())
+                .setEndS(reservation.getEndS())
+                .setArrivalMs(reservation.getArrivalMs())
+                .build());
     }
 
     /** Returns the route that does not leave this domain. */

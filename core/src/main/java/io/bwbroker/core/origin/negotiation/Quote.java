@@ -28,7 +28,7 @@ public final class Quote extends Negotiation {
     private @Nullable QuotedLoads siblingLoads;
 
     public Quote(Negotiations negotiations, Reservation reservation, RouteSearch search, RequestQueue.Permit permit) {
-        super(negotiations, reservation, search, permit, negotiations.createQuoteDeadline());
+        super(negotiations, reservation, search, permit, negotiations.createQuoteDeadline(), /* exact= */ true);
     }
 
     /** Returns the alternatives of each link that has refused, if the request asks for them. */
@@ -65,6 +65,7 @@ public final class Quote extends Negotiation {
     @Override
     protected void onRouteAvailable(OpenSignal answered, List<Offer> offers) {
         recordRoundTrip(answered);
+        recordChoice();
         Reservation.Builder quote = createPricedOutcome(offers).setPhase(Reservation.Phase.CONFIRMED);
         for (int i = 0; i < offers.size(); i++) {
             quote.getHopsBuilder(i).setOffer(offers.get(i));
@@ -82,6 +83,13 @@ public final class Quote extends Negotiation {
     protected boolean hasExpired(long nowMs) {
         return deadline.hasReachedMaxAge(nowMs)
                 || (deadline.getAgeMs(nowMs) >= Limits.DEADLINE_MS && !deadline.isDelayed(nowMs));
+    }
+
+    /** The deadline of a quote does not start again after a wait. */
+    @Override
+    protected boolean mayWaitForOtherSearch(int earlierWaitCount) {
+        return super.mayWaitForOtherSearch(earlierWaitCount)
+                && deadline.getAgeMs(negotiations.scheduler.getMonotonicMs()) < MAX_SEARCH_WAIT_MS;
     }
 
     @Override

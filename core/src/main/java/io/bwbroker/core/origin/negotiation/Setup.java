@@ -3,6 +3,7 @@ package io.bwbroker.core.origin.negotiation;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.codec.OfferList;
+import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.origin.attempts.Deadline;
 import io.bwbroker.core.origin.attempts.HeldAttempt;
 import io.bwbroker.core.origin.attempts.Offers;
@@ -17,6 +18,7 @@ import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.RouteOptions;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.StateHeaderOrBuilder;
 import java.util.List;
@@ -58,7 +60,12 @@ public abstract class Setup extends Negotiation implements ProbeQueue.Prober {
             RouteSearch search,
             RequestQueue.Permit permit,
             Deadline deadline) {
-        super(negotiations, reservation, search, permit, deadline);
+        super(negotiations, reservation, search, permit, deadline, namesObjective(reservation));
+    }
+
+    /** A plain setup waits for no quote, and takes the best route by the prices that are known. */
+    private static boolean namesObjective(Reservation reservation) {
+        return Requests.getEffective(reservation).getRouteOptions().getOptimize() != RouteOptions.Objective.HOPS;
     }
 
     @Override
@@ -164,11 +171,13 @@ public abstract class Setup extends Negotiation implements ProbeQueue.Prober {
         if (!holdQueued) {
             recordRoundTrip(decided);
         }
+        recordVotes(offers);
         if (!Offers.areAcceptable(reservation, offers)) {
             refusePrice(Signal.newBuilder().addAllOffers(offers).build(), true);
         } else {
             cancelTimer();
             forgetProbe();
+            recordChoice();
             decided.complete();
             decided.close();
             negotiations.removeNegotiation(this);

@@ -123,6 +123,11 @@ record RouteSearchFactory(DomainState state, BrokerEnvironment environment, Feed
                 firstRoute,
                 ideal,
                 protectable || request.getProtectable());
+        if (request.getRouteOptions().hasMaxDelayDifferenceUs()) {
+            search.setOtherLegs(
+                    Stream.concat(primaryRoutes.stream(), diversity.listOtherLegRoutes(reservation).stream())
+                            .toList());
+        }
         if (Feeds.isChange(reservation)) {
             List<Exclusions> choices = Lists.newArrayList(
                     ideal, preferred, diverse, reservation.getMayShareLinks() ? exclusions : diverse);

@@ -1,38 +1,129 @@
 package io.bwbroker.core.origin.routing;
 
-import io.bwbroker.core.model.routing.Route;
-import io.bwbroker.core.state.Scheduler;
-import io.bwbroker.proto.Refusal;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
-/** When each link was last reported full. It only breaks ties between equal routes. */
-public final class FullLinks {
-    private static final long FULL_LINK_MEMORY_MS = 5000;
+/** The demands that links have recently refused, and when the refused attempts were sent. */
+final class FullLinks {
+    enum Likelihood {
+        NONE(0),
+        /** The link has refused more bandwidth at that time, so it has room for a few such demands at most. */
+        POSSIBLE(1),
+        PROBABLE(2);
 
-    private final Scheduler scheduler;
-    private final Map<String, Long> fullLinkTimesMs = new HashMap<>();
+        final int penalty;
 
-    public FullLinks(Scheduler scheduler) {
-        this.scheduler = scheduler;
-    }
-
-    public void noteRefusal(Refusal refusal) {
-        if (refusal.getReason() == Refusal.Reason.CAPACITY) {
-            fullLinkTimesMs.put(refusal.getLink(), scheduler.getMonotonicMs());
+        Likelihood(int penalty) {
+            this.penalty = penalty;
         }
     }
 
-    public boolean avoidsFullLinks(Route route) {
-        if (fullLinkTimesMs.isEmpty()) {
-            return true;
+    private static final long MIN_MEMORY_MS = 5000;
+    /** The memory doubles whenever a link is found to be still full, since each such check delays requests. */
+    private static final long MAX_MEMORY_MS = 40_000;
+
+    private static final int MAX_REFUSALS_PER_LINK = 8;
+    private static final int MAX_REMAINING_DEMANDS = 4;
+
+    /** {@code sequence} is at most that of the refused attempt. */
+    private record Refused(Demand demand, long sequence) {}
+
+    private static final class LinkRefusals {
+        final List<Refused> refusals = new ArrayList<>(2);
+        long memoryMs = MIN_MEMORY_MS;
+        long expiryMs;
+
+        /** The refusals are then too old to be confirmed by another. */
+        boolean isObsolete(long nowMs) {
+            return nowMs >= expiryMs + memoryMs;
         }
-        for (String linkId : route.links()) {
-            Long timeMs = fullLinkTimesMs.get(linkId);
-            if (timeMs != null && scheduler.getMonotonicMs() - timeMs < FULL_LINK_MEMORY_MS) {
-                return false;
+    }
+
+    private final Map<String, LinkRefusals> refusalsByLink = new HashMap<>();
+    private long nextCleanupMs = Long.MIN_VALUE;
+
+    void addRefusal(String linkId, Demand demand, long sequence, long nowMs) {
+        LinkRefusals link = refusalsByLink.get(linkId);
+        if (link == null || link.isObsolete(nowMs)) {
+            link = new LinkRefusals();
+            refusalsByLink.put(linkId, link);
+        } else if (nowMs >= link.expiryMs) {
+            link.refusals.removeIf(refused -> !refused.demand.overlaps(demand));
+            link.memoryMs = link.refusals.isEmpty() ? MIN_MEMORY_MS : Math.min(2 * link.memoryMs, MAX_MEMORY_MS);
+        } else {
+            addToLink(link, new Refused(demand, sequence));
+            return;
+        }
+        link.expiryMs = nowMs + link.memoryMs;
+        addToLink(link, new Refused(demand, sequence));
+    }
+
+    private static void addToLink(LinkRefusals link, Refused added) {
+        for (Refused refused : link.refusals) {
+            if (added.demand.includes(refused.demand) && refused.sequence >= added.sequence) {
+                return;
             }
         }
-        return true;
+        link.refusals.removeIf(refused -> refused.demand.includes(added.demand) && refused.sequence <= added.sequence);
+        if (link.refusals.size() == MAX_REFUSALS_PER_LINK) {
+            link.refusals.removeFirst();
+        }
+        link.refusals.add(added);
+    }
+
+    /** Forgets the refusals that the admission of a later attempt contradicts. */
+    void addAdmission(String linkId, Demand demand, long sequence) {
+        LinkRefusals link = refusalsByLink.get(linkId);
+        if (link != null
+                && link.refusals.removeIf(refused -> refused.sequence < sequence && isProbablyRefused(demand, refused))
+                && link.refusals.isEmpty()) {
+            refusalsByLink.remove(linkId);
+        }
+    }
+
+    Likelihood estimateRefusal(String linkId, Demand demand, long nowMs) {
+        LinkRefusals link = refusalsByLink.get(linkId);
+        if (link == null || nowMs >= link.expiryMs) {
+            return Likelihood.NONE;
+        }
+        if (hasRefusal(link, refused -> isProbablyRefused(demand, refused))) {
+            return Likelihood.PROBABLE;
+        }
+        return hasRefusal(
+                        link,
+                        refused -> demand.overlaps(refused.demand)
+                                && demand.mbps() * MAX_REMAINING_DEMANDS >= refused.demand.mbps())
+                ? Likelihood.POSSIBLE
+                : Likelihood.NONE;
+    }
+
+    /** Returns whether an attempt from {@code minSequence} on proves that {@code demand} did not fit. */
+    boolean hasRefusedSince(String linkId, Demand demand, long minSequence) {
+        LinkRefusals link = refusalsByLink.get(linkId);
+        return link != null
+                && hasRefusal(link, refused -> refused.sequence >= minSequence && demand.includes(refused.demand));
+    }
+
+    void removeObsolete(long nowMs) {
+        if (nowMs >= nextCleanupMs) {
+            nextCleanupMs = nowMs + MIN_MEMORY_MS;
+            refusalsByLink.values().removeIf(link -> link.isObsolete(nowMs));
+        }
+    }
+
+    private static boolean isProbablyRefused(Demand demand, Refused refused) {
+        return demand.mbps() >= refused.demand.mbps() && demand.overlaps(refused.demand);
+    }
+
+    private static boolean hasRefusal(LinkRefusals link, Predicate<Refused> matches) {
+        for (Refused refused : link.refusals) {
+            if (matches.test(refused)) {
+                return true;
+            }
+        }
+        return false;
     }
 }

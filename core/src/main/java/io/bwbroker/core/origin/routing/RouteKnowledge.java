@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What the refusals and offers that one request has received imply for its other routes. A domain's statement excludes only
@@ -57,11 +58,7 @@ final class RouteKnowledge {
     void addRefusal(Route route, Refusal refusal, Topology topology) {
         String linkId = refusal.getLink();
         if (route.links().contains(linkId)) {
-            exclusions = exclusions
-                    .withLink(linkId)
-                    .withLinks(refusal.getOtherFullLinksList().stream()
-                            .filter(otherId -> refusal.getDomain().equals(topology.findLinkOwner(otherId)))
-                            .toList());
+            exclusions = exclusions.withLinks(listRefusedLinks(route, refusal, topology));
         } else if (!linkId.isEmpty() || route.links().isEmpty()) {
             // An access link, or the only domain of the only route.
             everyRouteExcluded = true;
@@ -75,6 +72,15 @@ final class RouteKnowledge {
                 excludeParallelLinks(route, Set.copyOf(refusal.getOtherFullLinksList()), topology);
             }
         }
+    }
+
+    /** Returns the inter-domain links that {@code refusal} rules out. A domain is believed only about those that it owns or that are on {@code route}. */
+    static List<String> listRefusedLinks(Route route, Refusal refusal, Topology topology) {
+        return Stream.concat(
+                        Stream.of(refusal.getLink()).filter(route.links()::contains),
+                        refusal.getOtherFullLinksList().stream()
+                                .filter(otherId -> refusal.getDomain().equals(topology.findLinkOwner(otherId))))
+                .toList();
     }
 
     /** Excludes the routes that differ from {@code route} only by those of {@code linkIds} that are parallel to its own. */

@@ -1,19 +1,25 @@
 package io.bwbroker.core.origin.routing;
 
 import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.routing.DelayRange;
 import io.bwbroker.core.model.routing.Exclusions;
+import io.bwbroker.core.model.routing.PairSearch;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.model.routing.RouteConstraints;
+import io.bwbroker.core.model.routing.RouteCost;
 import io.bwbroker.core.model.routing.RouteFinder;
+import io.bwbroker.core.model.routing.RouteMetric;
 import io.bwbroker.core.model.routing.SearchBudget;
+import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.RouteOptions;
 import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the routes that one request tries, until it has proved that none is left or has reached a limit. */
@@ -62,9 +68,10 @@ public final class RouteSearch {
     /** Created on first use, because most requests take their first route. */
     private @Nullable RouteKnowledge knowledge;
 
+    private RouteLimits limits = RouteLimits.NONE;
     private boolean protectable;
-    /** The primary of the latest pair. It stays the best choice while its backup cannot be checked. */
-    private @Nullable Route protectableRoute;
+    /** Its primary stays the best choice while its backup cannot be checked. */
+    private PairSearch.@Nullable Pair latestPair;
     /** A domain that was excluded although it did not decide on the request. */
     private @Nullable String undecidedDomain;
 
@@ -86,6 +93,67 @@ public final class RouteSearch {
         this.firstRoute = firstRoute;
         this.initialExclusions = exclusions;
         this.protectable = protectable && !destinationDomain.equals(state.getDomainId());
+    }
+
+    /** Sets the limits of {@code options}. The objective is that of the metric of each selection. */
+    public void setOptions(RouteOptions options) {
+        limits = new RouteLimits(options, limits.otherLegs());
+    }
+
+    /** Sets the routes to which {@code max_delay_difference_us} relates. */
+    public void setOtherLegs(List<Route> routes) {
+        limits = new RouteLimits(limits.options(), routes);
+    }
+
+    /** Returns a search of single routes with the destination and the limits of this one. */
+    public RouteSearch copyForSurvey(Exclusions exclusions) {
+        RouteSearch copy = new RouteSearch(
+                state, environment, destinationDomain, null, null, exclusions, /* protectable= */ false);
+        copy.limits = limits;
+        return copy;
+    }
+
+    /** Returns what the request and its diversity have excluded. */
+    public Exclusions getInitialExclusions() {
+        return limits.addExcludedDomains(initialExclusions);
+    }
+
+    /** Returns what the request, its diversity and its refusals have excluded. */
+    public Exclusions getExclusions() {
+        return limits.addExcludedDomains(knowledge == null ? initialExclusions : knowledge.getExclusions());
+    }
+
+    /** Returns whether a metric has selected {@code route}, which is a candidate of this search. */
+    public boolean wasRanked(Route route) {
+        return fixedRoute == null && !route.links().isEmpty() && !route.equals(firstRoute);
+    }
+
+    /** Returns whether a route through other domains has the rank of {@code route}. */
+    public boolean hasRival(Route route, RouteMetric metric) {
+        long rank = Objects.requireNonNull(metric.sumCosts(route)).rank();
+        for (int i = 1; i < route.domains().size(); i++) {
+            Exclusions.Border border = new Exclusions.Border(
+                    route.getUpstreamDomain(i), route.domains().get(i));
+            Route other = findUnconstrainedRoute(getExclusions().withBorder(border), metric);
+            RouteCost cost = other == null ? null : metric.sumCosts(other);
+            if (cost != null && cost.rank() <= rank) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** After a first selection that is {@link Exhausted}: returns the limit that no route meets, with the best value that exists, or null. */
+    public @Nullable String describeUnmetLimit() {
+        if (fixedRoute != null) {
+            return limits.describeViolation(getTopology(), fixedRoute);
+        }
+        return limits.describeShortfall(
+                state.getConfig().getRouter(),
+                destinationDomain,
+                initialExclusions,
+                environment.getRandom(),
+                new SearchBudget(MAX_SELECTION_STEPS));
     }
 
     public void setFallbackExclusions(List<Exclusions> exclusions) {
@@ -124,14 +192,13 @@ public final class RouteSearch {
         constraint.accept(getKnowledge().getConstraints());
     }
 
-    /** {@code preferred} breaks ties between routes of equal length. */
-    public Selection selectRoute(Predicate<Route> preferred) {
-        Selection selection = selectAllowedRoute(preferred);
+    public Selection selectRoute(RouteMetric metric) {
+        Selection selection = selectAllowedRoute(metric);
         if (fallbackExclusions.isEmpty() || selection instanceof Candidate) {
             return selection;
         }
         takeFallback();
-        return selectRoute(preferred);
+        return selectRoute(metric);
     }
 
     private void takeFallback() {
@@ -143,22 +210,30 @@ public final class RouteSearch {
         callerConstraints.forEach(constraint -> constraint.accept(getKnowledge().getConstraints()));
     }
 
-    private Selection selectAllowedRoute(Predicate<Route> preferred) {
+    private Selection selectAllowedRoute(RouteMetric metric) {
         if (fixedRoute != null) {
             return selectFixedRoute(fixedRoute);
+        }
+        if (limits.excludesDomain(state.getDomainId())) {
+            return new Exhausted();
         }
         if (firstRoute != null
                 && refusalCount == 0
                 && unreachableBorders.isEmpty()
                 && initialExclusions.allowsRoute(firstRoute)
+                && limits.allowsRoute(getTopology(), firstRoute)
                 && (knowledge == null || knowledge.getConstraints().allowsRoute(firstRoute))) {
             return new Candidate(firstRoute, null);
         }
         if (knowledge == null && !protectable && unreachableBorders.isEmpty()) {
-            Route route = state.getConfig()
-                    .getRouter()
-                    .findRoute(destinationDomain, initialExclusions, preferred, environment.getRandom());
-            return route == null ? new Exhausted() : new Candidate(route, null);
+            Route route = findUnconstrainedRoute(getExclusions(), metric);
+            if (route == null) {
+                return new Exhausted();
+            }
+            if (route.domains().size() <= Limits.MAX_PATH_DOMAINS
+                    && getDelayRange().allowsRoute(getTopology(), route)) {
+                return new Candidate(route, null);
+            }
         }
         if (getKnowledge().isEveryRouteExcluded()) {
             return concludeSearch();
@@ -170,8 +245,8 @@ public final class RouteSearch {
             abandonProtection();
         }
         List<Exclusions> alternatives = listExclusionsByPreference();
-        Candidate pair = protectable ? selectPair(alternatives, preferred) : null;
-        return pair != null ? pair : selectSingleRoute(alternatives, preferred);
+        Candidate pair = protectable ? selectPair(alternatives, metric) : null;
+        return pair != null ? pair : selectSingleRoute(alternatives, metric);
     }
 
     public int getRefusalCount() {
@@ -204,7 +279,7 @@ public final class RouteSearch {
         if (refusal.getReason() == Refusal.Reason.TIMEOUT) {
             undecidedDomain = refusal.getDomain();
         }
-        getKnowledge().addRefusal(route, refusal, state.getConfig().getTopology());
+        getKnowledge().addRefusal(route, refusal, getTopology());
     }
 
     /** {@code answer} has the offers of {@code route}, whose total exceeds {@code maxPriceMicros}. */
@@ -215,24 +290,25 @@ public final class RouteSearch {
     }
 
     private Selection selectFixedRoute(Route route) {
-        if (refusalCount > 0 || !initialExclusions.allowsRoute(route)) {
+        if (refusalCount > 0 || !initialExclusions.allowsRoute(route) || !limits.allowsRoute(getTopology(), route)) {
             return new Exhausted();
         }
         return unreachableBorders.isEmpty() ? new Candidate(route, null) : new Unreachable();
     }
 
-    private @Nullable Candidate selectPair(List<Exclusions> alternatives, Predicate<Route> preferred) {
-        RouteFinder finder = createFinder(preferred);
+    private @Nullable Candidate selectPair(List<Exclusions> alternatives, RouteMetric metric) {
+        RouteFinder finder = createFinder(metric, /* optimal= */ true);
         try {
             for (Exclusions exclusions : alternatives) {
-                RouteFinder.Pair pair = finder.findPair(exclusions);
+                PairSearch.Pair pair =
+                        new PairSearch(finder, exclusions, getDelayRange(), limits.getMaxDifferenceUs()).findPair();
                 if (pair != null) {
-                    protectableRoute = pair.primary();
+                    latestPair = pair;
                     return new Candidate(pair.primary(), pair.backup());
                 }
             }
             if (unreachableBorders.isEmpty()) {
-                protectableRoute = null;
+                latestPair = null;
                 abandonProtection();
             }
         } catch (SearchBudget.ExceededException e) {
@@ -243,22 +319,30 @@ public final class RouteSearch {
         return null;
     }
 
-    private Selection selectSingleRoute(List<Exclusions> alternatives, Predicate<Route> preferred) {
-        if (protectableRoute != null
-                && alternatives.getFirst().allowsRoute(protectableRoute)
-                && getKnowledge().getConstraints().allowsRoute(protectableRoute)) {
-            return new Candidate(protectableRoute, null);
+    private Selection selectSingleRoute(List<Exclusions> alternatives, RouteMetric metric) {
+        if (latestPair != null
+                && alternatives.getFirst().allowsRoute(latestPair.primary())
+                && getExclusions().allowsRoute(latestPair.backup())
+                && getKnowledge().getConstraints().allowsRoute(latestPair.primary())
+                && getKnowledge().getConstraints().allowsRoute(latestPair.backup())) {
+            return new Candidate(latestPair.primary(), null);
         }
-        RouteFinder finder = createFinder(preferred);
+        Selection selection = findSingleRoute(alternatives, createFinder(metric, /* optimal= */ true));
+        // Any route is better than a refusal, and the search without prices needs fewer steps.
+        return selection instanceof Incomplete && undecidedDomain == null
+                ? findSingleRoute(alternatives, createFinder(RouteMetric.FEWEST_DOMAINS, /* optimal= */ false))
+                : selection;
+    }
+
+    private Selection findSingleRoute(List<Exclusions> alternatives, RouteFinder finder) {
         try {
             for (Exclusions exclusions : alternatives) {
-                Route route = finder.findRoute(exclusions);
+                Route route = finder.findRoute(exclusions, getDelayRange());
                 if (route != null) {
                     return new Candidate(route, null);
                 }
             }
-            return unreachableBorders.isEmpty()
-                            || finder.findRoute(getKnowledge().getExclusions()) == null
+            return unreachableBorders.isEmpty() || finder.findRoute(getExclusions(), getDelayRange()) == null
                     ? concludeSearch()
                     : new Unreachable();
         } catch (SearchBudget.ExceededException e) {
@@ -266,6 +350,18 @@ public final class RouteSearch {
         } finally {
             stepCount += finder.budget().getStepCount();
         }
+    }
+
+    private @Nullable Route findUnconstrainedRoute(Exclusions exclusions, RouteMetric metric) {
+        return state.getConfig().getRouter().findRoute(destinationDomain, exclusions, metric, environment.getRandom());
+    }
+
+    private DelayRange getDelayRange() {
+        return limits.getDelayRange(getTopology());
+    }
+
+    private Topology getTopology() {
+        return state.getConfig().getTopology();
     }
 
     private Selection concludeSearch() {
@@ -277,7 +373,7 @@ public final class RouteSearch {
      * behind it is down, so a route that avoids that domain altogether comes before.
      */
     private List<Exclusions> listExclusionsByPreference() {
-        Exclusions withoutBorders = getKnowledge().getExclusions();
+        Exclusions withoutBorders = getExclusions();
         Exclusions withoutDomains = withoutBorders;
         for (Exclusions.Border border : unreachableBorders) {
             withoutBorders = withoutBorders.withBorder(border);
@@ -293,12 +389,13 @@ public final class RouteSearch {
                 : List.of(withoutDomains, withoutBorders);
     }
 
-    private RouteFinder createFinder(Predicate<Route> preferred) {
+    private RouteFinder createFinder(RouteMetric metric, boolean optimal) {
         return new RouteFinder(
                 state.getConfig().getRouter(),
                 destinationDomain,
                 getKnowledge().getConstraints(),
-                preferred,
+                metric,
+                optimal,
                 environment.getRandom(),
                 new SearchBudget(MAX_SELECTION_STEPS));
     }

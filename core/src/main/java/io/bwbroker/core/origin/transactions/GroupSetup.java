@@ -8,6 +8,7 @@ import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.Route;
+import io.bwbroker.core.model.routing.RouteMetric;
 import io.bwbroker.core.origin.attempts.Deadline;
 import io.bwbroker.core.origin.attempts.HeldAttempt;
 import io.bwbroker.core.origin.attempts.Offers;
@@ -456,7 +457,7 @@ final class GroupSetup {
                                 .findRoute(
                                         attempt.getDomainsList().getLast(),
                                         Exclusions.NONE.withLink(linkId),
-                                        _ -> true,
+                                        RouteMetric.FEWEST_DOMAINS,
                                         transactions.environment.getRandom())
                         != null;
     }

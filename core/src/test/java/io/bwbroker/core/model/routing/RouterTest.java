@@ -7,6 +7,7 @@ import io.bwbroker.core.broker.warmup.SampleConfigs;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -47,8 +48,10 @@ class RouterTest {
         Router router = createRouter("a-b", "b-c", "c-z", "b-d", "d-e", "e-z", "a-f", "f-g", "g-c");
         Route shortest = findRoute(router, "z", Exclusions.NONE);
         assertThat(findRoute(router, "z", Exclusions.NONE.withRoute(shortest))).isNull();
-        Route primary = new RouteFinder(router, "z", new RouteConstraints(), _ -> true, random, new SearchBudget(1000))
-                .findPair(Exclusions.NONE)
+        RouteFinder finder = new RouteFinder(
+                router, "z", new RouteConstraints(), RouteMetric.FEWEST_DOMAINS, true, random, new SearchBudget(1000));
+        Route primary = new PairSearch(finder, Exclusions.NONE, DelayRange.UNLIMITED, OptionalLong.empty())
+                .findPair()
                 .primary();
         Route backup = findRoute(router, "z", Exclusions.NONE.withRoute(primary));
         assertThat(List.of(primary.domains(), backup.domains()))
@@ -67,7 +70,7 @@ class RouterTest {
     }
 
     private Route findRoute(Router router, String destination, Exclusions exclusions) {
-        return router.findRoute(destination, exclusions, _ -> true, random);
+        return router.findRoute(destination, exclusions, RouteMetric.FEWEST_DOMAINS, random);
     }
 
     private static Router createRouter(String... links) {

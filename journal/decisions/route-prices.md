@@ -1,0 +1,50 @@
+# Routes by price and delay
+
+## Problem
+
+An origin drew one of the shortest routes at random. In a model's trial as a broadcaster, 15 identical quotes gave 78, 102 and 198 USD, and a tournament cost 168,700 USD
+instead of 120,800. A feed could not limit its delay. Each request also found the full links again: among 600 domains a refusal cost 37 setups.
+
+Prices are private, a plain setup must not wait for a further round trip, and nothing that an origin remembers may cause a refusal.
+
+## Learning prices
+
+| Option | Verdict |
+| --- | --- |
+| Learn from votes, and count an unknown price as 0 | Customers would pay for the exploration. A domain that always refuses would stay unknown, and be tried by every setup. |
+| Derive the rate from an offer | An offer for the evening says nothing about the night, and a small one rounds the rate. It remains the estimate for a domain on the previous release, and corrects a price when a vote differs. |
+| Quote all rivals for every quote | It is exact, but multiplies the cost of each quote. |
+| A new signal that floods prices | It would publish them, and stop at a domain on the previous release. |
+| **A quote returns the fee and the daily rates behind its offer** | Chosen. The origin could get both from a few quotes, and offers with parts already carry the rates. No rate depends on the customer, and a customer sees only its own offers. |
+
+- A quote, and a setup that optimizes price or delay, count an unknown or 50 s old price as 0. That is a lower bound, so the best route is the optimum once its own prices are known.
+  The other candidates are quoted eight at a time.
+- A plain setup counts an unknown price as the highest. Its confirmation registers its destination and excluded domains, at most 1,024 such choices. Their rivals are quoted at once, and every 30 s for an hour.
+  Refreshing only on demand would let the first setup after an idle minute pay by old rates.
+- These surveys cover all routes of the best length, and not only those that could win. Which one wins depends on the request's size, since a price has a fee and a rate.
+- In the simulation, 20,000 setups on `jelvane` with cold origins caused 1,397 `QUOTE` signals, counted on each border.
+
+## Full links
+
+A remembered refusal only orders routes of equal length. It is proof only for a request that began before the refused attempt was sent, and needs at least as much: that request could have received
+the same answer itself. Sharing the proof is not enough, because all requests then try the same cheapest route at the same time. So after two refusals a request waits for one search that is already running.
+
+The price is that a dishonest transit domain can now affect a concurrent request that it does not see, and inflate a downstream price for 30 s.
+
+## The search
+
+One Dijkstra search on a lexicographic cost replaces the breadth-first draw. For the default objective it first runs on the arcs of shortest routes alone. `ConstrainedSearch` became an A* search with the delay as a second
+resource. A limit on the difference between legs is also a *minimum* delay, so the missing delay is part of the state. The pair search is best first, and splits on domains, links and risk groups.
+
+## What failed
+
+- A quote ended with a route that it had selected while the price was unknown, because a parallel quote had made that price known in the meantime. It paid 211 instead of 166.
+- For a pair whose only fault is the difference of the delays, splitting on each link of the primary exceeded the work limit on 28 domains. Such primaries are now enumerated.
+- A survey with the request's own bandwidth learned nothing behind a link that the request had just filled. It is repeated with 1 Mbps.
+
+## Results
+
+`RouteOptimumTest` compares quotes, setups, pairs and backups with an exhaustive search. It agreed on 300 random networks, and on 10 drawings of prices, narrow links and risk groups for `nobel-eu` of SNDlib.
+
+The preset's links are sized for an even spread over the shortest routes. A counter model with perfect knowledge fills 40 of them instead of 4 when every feed takes the cheapest, and the kickoff
+then costs 4.5% more than on an empty network. The preset was left as it is.
