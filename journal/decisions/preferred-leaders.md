@@ -28,7 +28,10 @@ possibly the same. Repeats of that end only with the partition, and 16.3 s is it
 Now a node answers 503 once it has heard from neither a leader nor a majority, after 0.75 s for a former leader and 1.1 s otherwise. The clients apply the `Retry-After` of a 503 without `Broker-Leader` to that node only.
 `Retry-After: 0` would have helped other clients too, but would make those with one address spin.
 
-| `scripts/bench-sites small 500`, cut of 8 s; load 34 to 45 on 32 cores | Slowest request before | After |
+| `scripts/bench-sites small 500`, cut of 8 s, 32 cores | Slowest request before, at a load of 34 | After, at loads of 45, 78, 120 and 85 |
 | --- | --- | --- |
-| The clients lose the site too | 1.11 s | 0.79 s; 1.57 s at a load of 78 |
-| The clients still reach it | 6.85 s | 2.11 s with 1.1 s for a former leader too; 2.61 s at a load of 78 |
+| The clients lose the site too | 1.11 s | 0.79, 1.57, 1.27 s |
+| The clients still reach it | 6.85 s | 2.11, 2.61, 2.88, 1.89 s |
+
+The first later run still had 1.1 s for a former leader, and the last two had `maxEntryIntervalMs=9`. In the last, the new leaders were elected 0.6 s after the cut, and the 503 came after 0.9 s.
+The repeated calls then took up to 1 s on the saturated machine, where the slowest request without a fault took 0.9 s. No run had a refusal.

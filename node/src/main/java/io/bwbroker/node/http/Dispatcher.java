@@ -150,7 +150,6 @@ public final class Dispatcher implements ConnectionSet.Handler {
 
     /** Must run in a task of its own, since it calls the broker. */
     public void onStatusChanged() {
-        publishView();
         forwarder.setLeader(leaderLocator.findLeader());
         dispatchHeldCalls();
     }

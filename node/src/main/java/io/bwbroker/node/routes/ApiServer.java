@@ -115,7 +115,11 @@ public final class ApiServer implements AutoCloseable {
 
     /** Listens on the node's API port. The result fails if the port is in use. */
     public ChannelFuture bind() {
-        replica.addStatusListener(_ -> threads.stateLoop().execute(dispatcher::onStatusChanged));
+        replica.addStatusListener(_ -> {
+            // The failures of a deposed leader's calls are queued already, and must not name it as the leader.
+            dispatcher.publishView();
+            threads.stateLoop().execute(dispatcher::onStatusChanged);
+        });
         onConfigChanged();
         ServerBootstrap bootstrap = Transports.createServerBootstrap(
                         threads.loops().edgeLoop())
