@@ -139,6 +139,7 @@ final class ObservedStore implements KeyValueStore, LedgerChange.Observer {
         Write write = new Write(key, EncodedMessage.decode(value));
         if (key.byteAt(0) < Table.FREED_ALLOCATION.getEndKey().byteAt(0)
                 || Table.LOAD_INDEX.containsKey(key)
+                || Table.LINK_INDEX.containsKey(key)
                 || Table.EVENT_CURSOR.containsKey(key)
                 || Table.RECENT_ATTEMPT_RECORD.containsKey(key)) {
             ledgerWrites.put(key, write);
