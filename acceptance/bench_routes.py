@@ -1,4 +1,4 @@
-"""Compares the prices in histories of `bwbroker bench` with the cheapest of the shortest routes. See scripts/bench-routes.
+"""Compares the prices in histories of `bwbroker bench` with the cheapest shortest routes, for scripts/bench-routes.
 
 Usage: python3 -m acceptance.bench_routes TOPOLOGY PRELOAD_HISTORY BURST_HISTORY
 All feeds must overlap in time, and the topology must have only flat rates and two-way links, as the presets do.
@@ -31,10 +31,10 @@ class Network:
             self.free_mbps[link_id] -= feed["mbps"]
 
     def compute_best_price(self, feed: Json, needs_capacity: bool) -> int:
-        """Returns the least price among the routes with the fewest domains, or the feed's own if no route has capacity."""
+        """Returns the least price among the routes with the fewest domains, or the feed's own if none has capacity."""
         origin, destination = feed["hops"][0]["domain"], feed["hops"][-1]["domain"]
         compute_price = self.create_price_function(feed)
-        queue = [(0, compute_price(origin), origin)]
+        queue: list[tuple[int, int, str]] = [(0, compute_price(origin), origin)]
         settled = set()
         while queue:
             length, price_micros, domain = heapq.heappop(queue)
@@ -50,7 +50,7 @@ class Network:
                     and (not needs_capacity or any(self.free_mbps[link_id] >= feed["mbps"] for link_id in link_ids))
                 ):
                     heapq.heappush(queue, (length + 1, price_micros + compute_price(neighbour), neighbour))
-        return feed["total_micros"]
+        return int(feed["total_micros"])
 
     def create_price_function(self, feed: Json) -> Callable[[str], int]:
         duration = datetime.fromisoformat(feed["end"]) - datetime.fromisoformat(feed["start"])
@@ -58,7 +58,7 @@ class Network:
 
         def compute_price(domain: str) -> int:
             pricing = self.domains[domain]["pricing"]
-            return pricing["setup_fee_micros"] - (-pricing["micros_per_gbps_hour"] * mbps_seconds // 3_600_000)
+            return int(pricing["setup_fee_micros"] - (-pricing["micros_per_gbps_hour"] * mbps_seconds // 3_600_000))
 
         return compute_price
 
@@ -66,7 +66,7 @@ class Network:
 def read_confirmed_feeds(history: Path) -> list[Json]:
     with history.open() as lines:
         answers = [answer for answer in map(json.loads, lines) if answer.get("status") == 201]
-    return [answer["response"] for answer in sorted(answers, key=lambda answer: answer["sent_us"])]
+    return [answer["response"] for answer in sorted(answers, key=lambda answer: int(answer["sent_us"]))]
 
 
 def main() -> None:
