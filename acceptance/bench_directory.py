@@ -24,6 +24,8 @@ def check_command(*arguments: object) -> str:
 
 def create_topology(domain_count: int) -> dict[str, Any]:
     """Gives every domain a site, so that each is an origin."""
+    # The first command may build the product, and print that.
+    check_command("--help")
     topology: dict[str, Any] = json.loads(check_command("topology", "generate", "--domains", domain_count))
     for domain in topology["domains"]:
         domain["nodes"] = 1

@@ -19,3 +19,21 @@ A worker thread merges them into an immutable table, and the state thread append
 
 **A wrong guess.** `cluster up` warned "has not imported the link" in 2 of 20 starts, and I suspected a deposed leader. A read runs before its barrier, so a first leader listed the peer
 network's neighbours before that had the directory. The empty list also passed for "all sessions are open". The listing now comes from the configuration.
+
+## Measurements
+
+One run of `scripts/bench-directory`: 600 nodes of the native image on 32 shared cores, whose load average was 35 before it. That was before the limit of two offers a second,
+which delays no first change. The start printed no warning about an import, where it had printed 106.
+
+| New site | Confirmed from the median origin | From the last of 600 |
+| --- | --- | --- |
+| 1 | 2.3 s | 2.8 s |
+| 2 | 2.8 s | 3.6 s |
+| 3 | 3.8 s | 4.7 s |
+
+A change still copies the list of descriptors on the state thread. In a warm JVM under the same load, with seven links for each domain:
+
+| Domains | Applying a row | Finding the neighbours | Topology and router |
+| --- | --- | --- | --- |
+| 600 | 1 ms | 1 ms | 6 to 8 ms |
+| 10,000 | 4 to 9 ms | 6 ms | 45 to 60 ms |

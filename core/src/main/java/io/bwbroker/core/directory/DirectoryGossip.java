@@ -12,7 +12,9 @@ import io.bwbroker.proto.DescriptorVersion;
 import io.bwbroker.proto.DirectoryAnswer;
 import io.bwbroker.proto.DirectoryOffer;
 import io.bwbroker.proto.SignedPublication;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,6 +33,9 @@ final class DirectoryGossip {
 
     /** An offer has only one publication if that is larger. */
     private static final int MAX_PUBLICATION_BYTES = 128 << 10;
+
+    /** Bounds what a domain that keeps changing its descriptor costs those beyond its neighbours. */
+    private static final long MIN_OFFER_INTERVAL_MS = 500;
 
     private static final int FEATURE_LEVEL = 1;
     private static final long MIN_REPETITION_DELAY_MS = 1000;
@@ -52,6 +57,9 @@ final class DirectoryGossip {
     private final FeatureLevels levels;
     private final Runnable publicationRequestListener;
     private final Map<String, Session> sessions = new TreeMap<>();
+
+    /** For each domain within its offer interval, whether it has changed again. */
+    private final Map<String, Boolean> recentOffers = new HashMap<>();
 
     /** Has no own publication that is not durable. */
     private DescriptorTable table;
@@ -93,8 +101,17 @@ final class DirectoryGossip {
     void offerVersions(DescriptorTable newTable, List<String> domainIds) {
         table = newTable;
         digest = null;
+        List<String> dueIds = new ArrayList<>();
+        for (String domainId : domainIds) {
+            if (recentOffers.put(domainId, recentOffers.containsKey(domainId)) == null) {
+                dueIds.add(domainId);
+            }
+        }
+        if (!dueIds.isEmpty()) {
+            scheduler.schedule(MIN_OFFER_INTERVAL_MS, () -> endOfferInterval(dueIds));
+        }
         sessions.forEach((neighbourId, session) -> {
-            session.changedIds.addAll(domainIds);
+            session.changedIds.addAll(dueIds);
             if (session.changedIds.size() > MAX_VERSION_COUNT) {
                 // Bounds what a neighbour that does not answer costs.
                 session.changedIds.clear();
@@ -102,6 +119,16 @@ final class DirectoryGossip {
             }
             sendNextOffer(neighbourId);
         });
+    }
+
+    private void endOfferInterval(List<String> domainIds) {
+        List<String> changedIds = domainIds.stream()
+                .filter(domainId -> recentOffers.getOrDefault(domainId, false))
+                .toList();
+        domainIds.forEach(recentOffers::remove);
+        if (!changedIds.isEmpty()) {
+            offerVersions(table, changedIds);
+        }
     }
 
     void answerOffer(String neighbourId, DirectoryOffer offer) {

@@ -84,7 +84,8 @@ final class Eviction {
                 + descriptor.getLinksList().stream()
                         .mapToLong(link -> 3 + link.getRiskGroupsCount())
                         .sum();
-        return row.getSerializedSize() + ELEMENT_BYTES * elementCount;
+        // The descriptor is also in the response of GET /v1/directory, and in its predecessor while that is sent.
+        return row.getSerializedSize() + 2L * descriptor.getSerializedSize() + ELEMENT_BYTES * elementCount;
     }
 
     private List<DescriptorRow> listCandidates() {

@@ -188,6 +188,11 @@ class OperatorApiTest extends ThreadingFixture {
         assertThat(listValues(directory.get("domains"), "id")).contains("d03");
         assertThat(listValues(directory.get("links"), "id")).contains("l2");
         assertThat(listValues(directory.get("sites"), "id")).contains("arena");
+        // The peer network of this node has not heard of d03.
+        assertThat(listValues(operator.get("/v1/domain/neighbours").expectLines(), "domain"))
+                .containsExactly("d02", "d03");
+        assertThat(operator.get("/v1/domain/descriptors").expectLines()).contains(parseJson("""
+                {"domain": "d03", "serial": 1, "trust": "imported", "signed": false, "conflicting_ids": [], "unaccepted_links": []}"""));
 
         descriptor.putArray("ca_certificates").add("not a certificate");
         operator.send("PUT", "/v1/domain/descriptors/d03", descriptor.toString())

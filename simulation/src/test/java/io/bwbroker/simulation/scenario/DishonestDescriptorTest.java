@@ -108,6 +108,19 @@ class DishonestDescriptorTest {
     }
 
     @Test
+    void streamOfChangesCostsDistantDomainsTwoRowsASecond() {
+        for (int i = 0; i < 200; i++) {
+            scenario.addSite("d2", "venue-" + i);
+            scenario.runForMs(10);
+        }
+        scenario.runForMs(2_000);
+
+        long elapsedMs = scenario.federation.getScheduler().getTimeMs();
+        assertThat(scenario.writtenRows).filteredOn("d0:d2"::equals).hasSizeBetween(2, (int) (elapsedMs / 500));
+        assertThat(scenario.getDescriptor("d0", "d2")).isEqualTo(scenario.getDescriptor("d2", "d2"));
+    }
+
+    @Test
     void importOverrulesAForgedFirstDescriptor() {
         DomainDescriptor.Builder genuine =
                 editLiar().setId("new").clearLinks().clearSites().setSerial(1);
