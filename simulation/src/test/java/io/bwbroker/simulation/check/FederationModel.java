@@ -8,6 +8,7 @@ import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptRecord;
+import io.bwbroker.proto.DescriptorRow;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
@@ -91,6 +92,11 @@ public final class FederationModel implements Observer {
         domain.feeds.setMaxClockErrorMs(source.getMaxClockErrorMs());
         domain.setEntryTimeMs(source.getSimulationTimeMs());
         domain.feeds.recordLeaderTerm(source.getMaxLeaderTerm());
+        for (Write write : writes) {
+            if (write.value() instanceof DescriptorRow row) {
+                domain.feeds.routeTerms.putDescriptor(row);
+            }
+        }
         writes.forEach(write -> domain.apply(write, source.getMaxMajorityTimeMs() / 1000));
         domain.checkGroups();
         domain.checkOutageIds();

@@ -25,6 +25,8 @@ import java.util.Set;
 
 /** Checks the extensions, releases and events of one origin's feeds. Of a feed's row it trusts only the intent and the release. */
 final class FeedChecker {
+    final RouteTermsChecker routeTerms;
+
     private final DomainModel origin;
     private final Map<String, Feed> feedsById = new HashMap<>();
     private final Set<String> deletedIds = new HashSet<>();
@@ -43,6 +45,7 @@ final class FeedChecker {
 
     FeedChecker(DomainModel origin) {
         this.origin = origin;
+        this.routeTerms = new RouteTermsChecker(origin);
     }
 
     void setMaxClockErrorMs(long errorMs) {
@@ -86,6 +89,7 @@ final class FeedChecker {
     /** {@code previous} is null for a new request. */
     void checkReservation(Reservation previous, Reservation reservation) {
         checkNotDeleted(reservation);
+        routeTerms.checkReservation(previous, reservation, feedsById.get(Reservations.getFeedId(reservation)));
         verify(
                 !obsoleteRequestIds.contains(reservation.getRequestId())
                         || reservation.getPhase() == Reservation.Phase.UNDECIDED
@@ -318,7 +322,7 @@ final class FeedChecker {
     }
 
     /** The health changes only where a reservation or an outage starts or ends, so it tries those instants. */
-    private static Feed.Health computeHealth(FeedIntent intent, List<Reservation> booked, long nowS) {
+    private Feed.Health computeHealth(FeedIntent intent, List<Reservation> booked, long nowS) {
         long startS = Math.max(nowS, intent.getStartS());
         Set<Long> instantsS = new HashSet<>(Set.of(startS));
         for (Reservation part : booked) {
@@ -343,7 +347,10 @@ final class FeedChecker {
                     .anyMatch(other -> working.stream()
                             .anyMatch(backup -> !Reservations.isPrimary(backup)
                                     && !backup.equals(other)
-                                    && RequestChecker.areDiverse(other, backup)));
+                                    && RequestChecker.areDiverse(other, backup)
+                                    && routeTerms
+                                            .listSharedGroups(other, backup)
+                                            .isEmpty()));
         }
         return isProtected || intent.getBackupsCount() == 0 ? Feed.Health.OK : Feed.Health.UNPROTECTED;
     }

@@ -106,6 +106,7 @@ final class FeedWorkload {
                         .setStartS(member.getStartS())
                         .setDurationS(member.getEndS() - member.getStartS());
         }
+        workload.drawRouteOptions().ifPresent(request::setRouteOptions);
         return request.build();
     }
 
@@ -121,6 +122,7 @@ final class FeedWorkload {
                 default -> {}
             }
         } while (random.nextInt(3) == 0);
+        workload.drawRouteOptions().ifPresent(revision::setRouteOptions);
         return revision.build();
     }
 }

@@ -29,14 +29,15 @@ final class RandomRun {
         return run(seed, groupFactory, stopsCarrier, /* changesFeeds= */ false);
     }
 
-    /** {@code changesFeeds} adds a {@link FeedWorkload}. */
+    /** {@code changesFeeds} adds a {@link FeedWorkload}, and for odd seeds route options and risk groups. */
     static CheckedFederation run(
             long seed,
             Function<SimulatedDomain, ReplicationGroup> groupFactory,
             boolean stopsCarrier,
             boolean changesFeeds) {
         Random random = new Random(new SplittableRandom(~seed).nextLong());
-        FederationSpec spec = RandomTopology.generate(random);
+        boolean usesRouteOptions = changesFeeds && seed % 2 != 0;
+        FederationSpec spec = RandomTopology.generate(random, usesRouteOptions);
         BrokerOptions options = new BrokerOptions(
                 random.nextInt(8) == 0 ? 2 : BrokerOptions.DEFAULT.shedThreshold(),
                 BrokerOptions.DEFAULT.targetDelayMs(),
@@ -49,7 +50,7 @@ final class RandomRun {
         CheckedFederation checked = CheckedFederation.start(federation, conditions, groupFactory, Set.of());
 
         federation.getNetwork().setProcessingTimeUs(scheduler.drawDurationUs(10, 1_000));
-        RandomWorkload workload = new RandomWorkload(checked);
+        RandomWorkload workload = new RandomWorkload(checked, usesRouteOptions);
         FeedWorkload feedWorkload = new FeedWorkload(checked, workload);
         RandomFaults faults = new RandomFaults(federation);
         double faultProbability = scheduler.drawElement(List.of(0.3, 0.6, 0.9));
@@ -69,6 +70,9 @@ final class RandomRun {
             }
             while (changesFeeds && scheduler.drawBoolean(0.7)) {
                 feedWorkload.startRace(burstDurationUs);
+            }
+            while (usesRouteOptions && scheduler.drawBoolean(0.3)) {
+                scheduler.schedule(random.nextLong(burstDurationUs), workload::changeRiskGroups);
             }
             if (stopsCarrier && burstIndex == 3) {
                 scheduler.schedule(random.nextLong(burstDurationUs), () -> faults.stopDomainForGood(deadId));

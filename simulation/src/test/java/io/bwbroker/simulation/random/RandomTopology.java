@@ -1,5 +1,6 @@
 package io.bwbroker.simulation.random;
 
+import io.bwbroker.proto.Link;
 import io.bwbroker.proto.RefundTier;
 import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.List;
@@ -13,6 +14,11 @@ final class RandomTopology {
 
     /** The domains form a line, with up to as many extra links, parallel ones included. */
     static FederationSpec generate(Random random) {
+        return generate(random, /* describesLinks= */ false);
+    }
+
+    /** With {@code describesLinks}, most links have a delay of up to 3 ms, and some are in one of two cables. */
+    static FederationSpec generate(Random random, boolean describesLinks) {
         int domainCount = random.nextInt(2, 7);
         FederationSpec spec = new FederationSpec();
         for (int i = 0; i < domainCount; i++) {
@@ -36,11 +42,17 @@ final class RandomTopology {
             int first = i < domainCount - 1 ? i : random.nextInt(domainCount);
             int second = i < domainCount - 1 ? i + 1 : (first + random.nextInt(1, domainCount)) % domainCount;
             boolean firstOwns = random.nextBoolean();
-            spec.addLink(
-                    "l" + i,
-                    "d" + (firstOwns ? first : second),
-                    "d" + (firstOwns ? second : first),
-                    1_000L * random.nextInt(8, maxCapacityGbps));
+            Link.Builder link = Link.newBuilder()
+                    .setId("l" + i)
+                    .setA("d" + (firstOwns ? first : second))
+                    .setB("d" + (firstOwns ? second : first));
+            if (describesLinks && random.nextInt(8) > 0) {
+                link.setDelayUs(1_000L * random.nextInt(1, 4));
+            }
+            if (describesLinks && random.nextInt(3) == 0) {
+                link.addRiskGroups("cable-" + random.nextInt(2));
+            }
+            spec.addLink(link.build(), link.getA(), 1_000L * random.nextInt(8, maxCapacityGbps));
         }
         return spec;
     }

@@ -6,11 +6,14 @@ import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Link;
+import io.bwbroker.proto.LinkUpdate;
 import io.bwbroker.proto.MaintenanceWindow;
+import io.bwbroker.proto.NameList;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.RouteOptions;
 import io.bwbroker.proto.Termination;
 import io.bwbroker.proto.Terms;
 import io.bwbroker.simulation.check.CheckedClient;
@@ -29,6 +32,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -49,10 +53,16 @@ final class RandomWorkload {
     private final Random random;
     private final CheckedClient client;
     private final FederationModel model;
+    private final boolean usesRouteOptions;
     private final List<Setup> setups = new ArrayList<>();
     private final List<GroupCall> groups = new ArrayList<>();
 
     RandomWorkload(CheckedFederation checked) {
+        this(checked, /* usesRouteOptions= */ false);
+    }
+
+    RandomWorkload(CheckedFederation checked, boolean usesRouteOptions) {
+        this.usesRouteOptions = usesRouteOptions;
         this.federation = checked.federation();
         this.spec = federation.getSpec();
         this.scheduler = federation.getScheduler();
@@ -184,6 +194,7 @@ final class RandomWorkload {
         if (random.nextInt(3) == 0) {
             request.setDurationS(HOUR_S * random.nextInt(1, 4));
         }
+        drawRouteOptions().ifPresent(request::setRouteOptions);
         return request.build();
     }
 
@@ -325,7 +336,38 @@ final class RandomWorkload {
         if (scheduler.drawBoolean(0.15)) {
             request.setMaxPriceMicros(random.nextInt(60_000_000));
         }
+        drawRouteOptions().ifPresent(request::setRouteOptions);
         return request;
+    }
+
+    Optional<RouteOptions> drawRouteOptions() {
+        if (!usesRouteOptions || random.nextBoolean()) {
+            return Optional.empty();
+        }
+        RouteOptions.Builder options = RouteOptions.newBuilder();
+        do {
+            switch (random.nextInt(4)) {
+                case 0 -> options.setOptimizeValue(random.nextInt(1, 3));
+                case 1 -> options.setMaxDelayUs(1_000L * random.nextInt(2, 10));
+                case 2 -> options.setMaxDelayDifferenceUs(1_000L * random.nextInt(4));
+                default ->
+                    options.setExcludeDomains(
+                            NameList.newBuilder().addNames(scheduler.drawElement(spec.listDomainIds())));
+            }
+        } while (random.nextInt(3) == 0);
+        return Optional.of(options.build());
+    }
+
+    /** Adds a link to a further risk group, or removes it from that. */
+    void changeRiskGroups() {
+        Link link = scheduler.drawElement(spec.listLinks());
+        NameList.Builder groups = NameList.newBuilder().addAllNames(link.getRiskGroupsList());
+        ConfigChange change = ConfigChange.newBuilder()
+                .setUpdateLink(LinkUpdate.newBuilder()
+                        .setId(link.getId())
+                        .setRiskGroups(random.nextInt(4) > 0 ? groups.addNames("late") : groups))
+                .build();
+        callNodes(link.getA(), node -> client.changeConfig(node, change));
     }
 
     private void changeConfig(Link link) {
