@@ -16,7 +16,8 @@ from acceptance.disruption_workload import DisruptionWorkload
 from acceptance.feed_workload import EXPENSIVE_ROUTE
 from acceptance.record import Restore
 from acceptance.times import wait_until
-from acceptance.topology import Json
+from acceptance.topologies import create_topology
+from acceptance.topology import Json, create_domain, create_link
 
 
 class RollingUpgradeTest(FaultTestCase):
@@ -178,3 +179,58 @@ class MixedReleaseRestoreTest(test_data_loss.DataLossTestCase):
 
     def test_old_origin_restores_from_upgraded_neighbours(self) -> None:
         self.assert_restore_is_whole(os.environ["OLD_LAUNCHER"], "b", "d")
+
+
+class MixedReleaseRouteTest(test_data_loss.DataLossTestCase):
+    """Of the two routes from a to c, the cheaper one crosses b, which runs the previous release."""
+
+    topology = create_topology(
+        [create_domain(domain_id, 1, 9000 if domain_id == "d" else 1000, 1000) for domain_id in "abcd"],
+        [create_link(f"{a}-{b}", a, b, b, 100_000) for a, b in (("a", "b"), ("b", "c"), ("a", "d"), ("d", "c"))],
+    )
+
+    def setUp(self) -> None:
+        self.assertEqual(run_command("--version").returncode, 0)
+        with mock.patch("acceptance.cluster.LAUNCHER", os.environ["OLD_LAUNCHER"]):
+            super().setUp()
+        signal_nodes(self.cluster.list_nodes("a", "c", "d"), SIGTERM)
+        self.cluster.start_nodes()
+        for domain_id in "acd":
+            self.wait_for_state(domain_id, "serving")
+        for link_id in ("a-d", "d-c", "b-c"):
+            self.run_carrier_command(link_id[-1], "set-link", link_id, "--delay", "2ms", "--risk-group", link_id)
+
+    def wait_for_delays(self, domain_id: str) -> None:
+        domain = self.cluster.domains[domain_id]
+
+        def count_delays() -> int:
+            directory = domain.send_request("GET", "/v1/directory", domain.operator_token).body
+            return sum("delay_us" in link for link in directory.get("links", []))
+
+        wait_until(f"domain={domain_id} knows all delays", lambda: count_delays() == 3, 60)
+
+    def import_into_old_carrier(self, *export_options: str) -> int:
+        descriptor_file = self.cluster.work_directory / "c.json"
+        descriptor_file.write_text(self.run_carrier_command("c", "descriptor", *export_options))
+        with mock.patch("acceptance.cluster.LAUNCHER", os.environ["OLD_LAUNCHER"]):
+            return self.cluster.run_command("carrier", "import", descriptor_file, "--domain", "b").returncode
+
+    def test_old_carrier_is_on_a_path_but_meets_no_delay_limit(self) -> None:
+        self.assertNotEqual(self.import_into_old_carrier(), 0)
+        self.assertEqual(self.import_into_old_carrier("--previous-release"), 0)
+        self.wait_for_delays("a")
+
+        fast = self.put_until_final("fast", max_delay_us=4000).body
+        cheap = self.put_until_final("cheap", optimize="price").body
+        backup = self.put_until_final("backup", diverse_from="cheap").body
+        limited_backup = self.put_until_final("limited-backup", diverse_from="fast").body
+
+        self.assertEqual((fast["path"], fast["delay_us"]), (["a-d", "d-c"], 4000))
+        self.assertEqual((cheap["outcome"], cheap["path"], cheap.get("delay_us")), ("confirmed", ["a-b", "b-c"], None))
+        self.assertEqual(backup["path"], ["a-d", "d-c"])
+        self.assertEqual(limited_backup["refusal"]["reason"], "no_route")
+
+        # The imported file has the serial of the complete descriptor.
+        signal_nodes(self.cluster.list_nodes("b"), SIGTERM)
+        self.cluster.start_nodes()
+        self.wait_for_delays("b")

@@ -19,6 +19,7 @@
 ## Feeds, outages and money
 
 - [Feeds](decisions/feeds.md)
+- [Route options and risk groups of a feed](decisions/route-options.md)
 - [Events, outages, terminations and write-offs](decisions/disruptions.md)
 - [Large outages and write-offs](decisions/outage-load.md)
 - [A cable cut](decisions/cable-cut.md)

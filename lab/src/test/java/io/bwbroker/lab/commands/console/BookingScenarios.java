@@ -9,6 +9,7 @@ import io.bwbroker.client.Feed;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationFilter;
 import io.bwbroker.client.ReservationRequest;
+import io.bwbroker.client.RouteOptions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -222,6 +223,31 @@ abstract class BookingScenarios extends ConsoleFixture {
     }
 
     /** The answer is mocked, because a real 410 needs a carrier to fail between its hold and its commit. */
+    @Test
+    void booksAndChangesTheRouteOptions() throws Exception {
+        fillBooking("routed", "stadium", "newsroom");
+        browser.click("#routing summary");
+        assertRejected("#max-delay", "2,5", "delay limit must be", "2");
+        browser.click("#quote");
+        browser.awaitText("#booking-result", "no_route.*delay 2.5 ms.*max delay 2 ms");
+        browser.typeText("#max-delay", "2.5");
+        browser.click("#quote");
+        browser.awaitText("#booking-result", "a → c → t \\(2.5 ms\\)");
+        browser.click("#book");
+        browser.awaitText("#details", "Delay limit.2.5 ms.*Delay: 2.5 ms");
+
+        browser.click("#change");
+        browser.awaitValue("#max-delay", "^2.5$");
+        browser.setValue("#max-delay", "");
+        browser.setValue("#optimize", "price");
+        browser.typeText("#exclude-domains", "c");
+        browser.click("#book");
+        browser.awaitText("#details", "Route.cheapest.*Avoided carriers.c.*b admit");
+
+        assertThat(getFeed("a", "routed").getRouteOptions())
+                .isEqualTo(new RouteOptions(RouteOptions.Objective.PRICE, null, null, List.of("c")));
+    }
+
     @Test
     void treatsAWriteOffAsFinal() throws Exception {
         fillBooking("written-off", "stadium", "newsroom");

@@ -47,9 +47,9 @@ abstract class ConsoleFixture {
               - {id: u, nodes: 1, pricing: {setup_fee_micros: 1000000, micros_per_gbps_hour: 1000000}}
             links:
               - {id: ab, a: a, b: b, owner: a, capacity_mbps: 1000000}
-              - {id: ac, a: a, b: c, owner: a, capacity_mbps: 1000000}
+              - {id: ac, a: a, b: c, owner: a, capacity_mbps: 1000000, delay_us: 500}
               - {id: bt, a: b, b: t, owner: b, capacity_mbps: 1000000}
-              - {id: ct, a: c, b: t, owner: c, capacity_mbps: 1000000}
+              - {id: ct, a: c, b: t, owner: c, capacity_mbps: 1000000, delay_us: 2000}
               - {id: td, a: t, b: d, owner: t, capacity_mbps: 1000000}
               - {id: du, a: d, b: u, owner: d, capacity_mbps: 1000000}
               - {id: east, a: s, b: u, owner: s, capacity_mbps: 1000000}
