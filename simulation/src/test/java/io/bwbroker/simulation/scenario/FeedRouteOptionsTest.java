@@ -75,7 +75,10 @@ class FeedRouteOptionsTest {
     @Test
     void limitOfOneFeedDoesNotStopTheRerouteOfAnother() {
         feeds.reserve("feed", createPrimary("a").setStartS(START_S + 1));
-        feeds.reserve("limited", createPrimary("a").setRouteOptions(limitDelay(2_000)));
+        // More than the origin reroutes at a time, so that a refusal precedes the turn of the later feed.
+        for (int index = 0; index < 70; index++) {
+            feeds.reserve("limited" + index, createPrimary("a").setMbps(1).setRouteOptions(limitDelay(2_000)));
+        }
         feeds.revise(FeedRevision.newBuilder().setReroutePercent(0).setMaxPriceMicros(1_000_000));
         feeds.setRateFactor("b", 100);
         feeds.setRateFactor("c", 100);
@@ -216,6 +219,33 @@ class FeedRouteOptionsTest {
                 .containsExactlyInAnyOrder(List.of("a"), List.of("b"));
         assertThat(feeds.getFeed().feed().getRouteOptions())
                 .isEqualTo(excludeDomains("d").setMaxDelayDifferenceUs(1_000).build());
+    }
+
+    /** Both a and d are within 4 ms of c, but they differ by 5 ms. */
+    @Test
+    void differenceAlsoAppliesBetweenTwoBackupsOfOneGroup() {
+        Map<String, ReservationRequest> requests = Map.of(
+                "feed",
+                        createPrimary("c")
+                                .setRouteOptions(limitDifference(4_000))
+                                .build(),
+                "first",
+                        createRequest()
+                                .setDiverseFrom("feed")
+                                .setPath(createPath("a"))
+                                .build(),
+                "second",
+                        createRequest()
+                                .setDiverseFrom("feed")
+                                .setPath(createPath("d"))
+                                .build());
+
+        GroupStatus result = feeds.awaitReply(
+                        feeds.scenario.client.reserveGroup(feeds.scenario.getLeader("d0"), "legs", requests))
+                .getValue();
+
+        assertThat(result.getReservationsList())
+                .anyMatch(member -> member.getRefusal().getDetail().contains("max_delay_difference_us"));
     }
 
     @Test

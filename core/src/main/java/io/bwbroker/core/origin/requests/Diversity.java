@@ -65,8 +65,25 @@ public final class Diversity {
         Reservation named = findNamed(member);
         boolean avoidsPrimary = avoidsPrimary(member);
         return members.stream()
-                .filter(other -> protects(member, named, avoidsPrimary, other))
+                .filter(other -> protects(member, named, avoidsPrimary, other) || limitsDelayOf(other, member))
                 .toList();
+    }
+
+    /** Under {@code max_delay_difference_us}, the legs of one transaction are routed in turn: the primary, its backups, and then theirs. */
+    private boolean limitsDelayOf(Reservation other, Reservation backup) {
+        return Requests.getEffective(backup).getRouteOptions().hasMaxDelayDifferenceUs()
+                && !Reservations.isPrimary(backup)
+                && isSameId(Reservations.getFeedId(other), Reservations.getFeedId(backup))
+                && !isSameLeg(other, backup)
+                && Reservations.overlap(other, backup)
+                && (Reservations.isPrimary(other)
+                        || (!namesBackup(other)
+                                && (namesBackup(backup) || other.getLegId().compareTo(backup.getLegId()) < 0)));
+    }
+
+    private boolean namesBackup(Reservation member) {
+        Reservation named = findNamed(member);
+        return named != null && !Reservations.isPrimary(named) && !isSameLeg(named, member);
     }
 
     /** Returns the routes to avoid among the reservations that stay booked. */
