@@ -1817,7 +1817,7 @@ components:
         type: {type: string, enum: [confirmed, refused, released, replaced, impaired, terminated, restored, unprotected, protected, revised]}
         request_id: {type: string, description: "The feed's ID in restored, unprotected, protected and revised."}
         feed_id: {type: string}
-        cause: {type: string, enum: [outage, outage_ended, reroute, termination], description: "Absent if the customer is the cause."}
+        cause: {type: string, enum: [outage, outage_ended, reroute, termination, risk_group], description: "Absent if the customer is the cause."}
         domain: {type: string, description: "The carrier that declared the outage or the termination."}
         link: {type: string, description: "The link of the outage."}
         time: {$ref: "#/components/schemas/Time"}

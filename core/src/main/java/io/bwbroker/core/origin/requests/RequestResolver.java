@@ -632,8 +632,7 @@ public record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironmen
     /** A misspelled ID would exclude nothing. One of {@code feedOptions} may have left the directory. */
     private void checkExcludedDomains(RouteOptions options, RouteOptions feedOptions) {
         for (String domainId : options.getExcludeDomains().getNamesList()) {
-            if (state.getConfig().getMessage().getDirectory().getDomainsList().stream()
-                            .noneMatch(domain -> domain.getId().equals(domainId))
+            if (!feeds.getTopology().containsDomain(domainId)
                     && !feedOptions.getExcludeDomains().getNamesList().contains(domainId)) {
                 throw new InvalidInputException("exclude_domains", "unknown domain " + domainId);
             }

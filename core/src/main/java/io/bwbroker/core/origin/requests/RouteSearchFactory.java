@@ -40,9 +40,16 @@ record RouteSearchFactory(DomainState state, BrokerEnvironment environment, Feed
         Topology topology = state.getConfig().getTopology();
         List<String> links = request.getDiverseFromPath().getLinksList();
         return reservation.getRequest().hasDiverseFromPath()
-                ? DiverseRoutes.createExclusions(
-                        topology.resolveRoute("diverse_from_path", state.getDomainId(), links), topology)
+                ? DiverseRoutes.createExclusions(resolveDiverseFromPath(request), topology)
                 : topology.createExclusions(state.getDomainId(), links);
+    }
+
+    private Route resolveDiverseFromPath(ReservationRequest request) {
+        return feeds.getTopology()
+                .resolveRoute(
+                        "diverse_from_path",
+                        state.getDomainId(),
+                        request.getDiverseFromPath().getLinksList());
     }
 
     private @Nullable Route resolveFixedRoute(Reservation reservation, String destinationDomain) {
@@ -124,9 +131,12 @@ record RouteSearchFactory(DomainState state, BrokerEnvironment environment, Feed
                 ideal,
                 protectable || request.getProtectable());
         if (request.getRouteOptions().hasMaxDelayDifferenceUs()) {
-            search.setOtherLegs(
-                    Stream.concat(primaryRoutes.stream(), diversity.listOtherLegRoutes(reservation).stream())
-                            .toList());
+            List<Route> otherLegs = new ArrayList<>(primaryRoutes);
+            otherLegs.addAll(diversity.listOtherLegRoutes(reservation));
+            if (reservation.getRequest().hasDiverseFromPath()) {
+                otherLegs.add(resolveDiverseFromPath(reservation.getRequest()));
+            }
+            search.setOtherLegs(otherLegs);
         }
         if (Feeds.isChange(reservation)) {
             List<Exclusions> choices = Lists.newArrayList(
