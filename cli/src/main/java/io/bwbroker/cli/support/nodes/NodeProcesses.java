@@ -1,5 +1,6 @@
 package io.bwbroker.cli.support.nodes;
 
+import com.google.common.net.InetAddresses;
 import io.bwbroker.cli.support.ClusterManifest;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.Poller;
@@ -52,10 +53,14 @@ public final class NodeProcesses {
             // warm.
             // Only Linux has chrt.
             script.write("chrt --batch --pid 0 $$ >/dev/null 2>&1\n");
+            // A container may forbid this, and the nodes then keep their random addresses.
+            script.write("fixed_layout=; setarch -R true >/dev/null 2>&1 && fixed_layout='setarch -R'\n");
             for (ClusterManifest.Node node : nodes) {
-                String command = Objects.requireNonNullElse(node.imageCommand(), node.command()).stream()
-                        .map(NodeProcesses::quoteWord)
-                        .collect(Collectors.joining(" "));
+                String prefix = hasFixedLayout(node) ? "$fixed_layout " : "";
+                String command = prefix
+                        + Objects.requireNonNullElse(node.imageCommand(), node.command()).stream()
+                                .map(NodeProcesses::quoteWord)
+                                .collect(Collectors.joining(" "));
                 script.write("cd " + quoteWord(new File(node.logFile()).getParent()) + "; " + command + " </dev/null >>"
                         + quoteWord(node.logFile()) + " 2>&1 & echo $!\n");
             }
@@ -69,6 +74,16 @@ public final class NodeProcesses {
                     .map(pid -> ProcessHandle.of(Long.parseLong(pid)))
                     .toList();
         }
+    }
+
+    /**
+     * Returns whether {@code node} runs without address space randomization. Images with equal code addresses share the processor's branch
+     * predictions (journal/decisions/shared-addresses.md). A node that another machine can reach keeps that protection.
+     */
+    private static boolean hasFixedLayout(ClusterManifest.Node node) {
+        return node.imageCommand() != null
+                && InetAddresses.isInetAddress(node.host())
+                && InetAddresses.forString(node.host()).isLoopbackAddress();
     }
 
     private static String quoteWord(String word) {
