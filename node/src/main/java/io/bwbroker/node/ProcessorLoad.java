@@ -17,6 +17,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProcessorLoad {
     private static final long PERIOD_NANOS = 250_000_000;
+    /** The result trails a rise by at most this much. A burst without pacing soon builds a backlog. */
+    private static final int MAX_LAG_PERCENT = 15;
+    /** Below this load, frequent calls may be the start of a burst, so they shorten the period. */
+    private static final int LOW_LOAD_PERCENT = 22;
+
+    private static final int MIN_BURST_CALL_COUNT = 8;
+    /** The short period, summed over the cores. It has 100 ticks, so that one tick changes little. */
+    private static final long SHORT_PERIOD_CORE_NANOS = 1_000_000_000;
+
     private static final String AFFINITY_PREFIX = "Cpus_allowed:";
 
     private record Sample(long totalTicks, long otherTicks) {}
@@ -27,6 +36,8 @@ final class ProcessorLoad {
     private Sample sample = new Sample(0, 0);
     private long sampleTimeNanos;
     private double percent;
+    private int allowedCoreCount = 1;
+    private int callCount;
 
     ProcessorLoad(Path procDirectory, LongSupplier monotonicNanos) {
         this.procDirectory = procDirectory;
@@ -34,12 +45,15 @@ final class ProcessorLoad {
     }
 
     /**
-     * Reads the counters at most once per period. The previous result counts as one more period, which keeps pacing from
+     * Reads the counters once per period. The previous result counts as one more period, which keeps pacing from
      * oscillating. Returns 0 until it has read them twice.
      */
     int measurePercent() {
         long elapsedNanos = monotonicNanos.getAsLong() - sampleTimeNanos;
-        if (elapsedNanos >= PERIOD_NANOS) {
+        boolean mayBeBurst = ++callCount >= MIN_BURST_CALL_COUNT && percent < LOW_LOAD_PERCENT;
+        if (elapsedNanos >= PERIOD_NANOS
+                || (mayBeBurst && elapsedNanos >= SHORT_PERIOD_CORE_NANOS / allowedCoreCount)) {
+            callCount = 0;
             Sample previous = sample;
             sample = readSample();
             sampleTimeNanos += elapsedNanos;
@@ -49,6 +63,7 @@ final class ProcessorLoad {
                         0,
                         100);
                 percent = (percent * PERIOD_NANOS + latestPercent * elapsedNanos) / (PERIOD_NANOS + elapsedNanos);
+                percent = Math.max(percent, latestPercent - MAX_LAG_PERCENT);
             }
         }
         return (int) percent;
@@ -90,6 +105,7 @@ final class ProcessorLoad {
                 }
             }
         }
+        allowedCoreCount = Math.max(1, allowedLines.size());
         return allowedLines.size() == coreCount ? List.of(lines.getFirst()) : allowedLines;
     }
 

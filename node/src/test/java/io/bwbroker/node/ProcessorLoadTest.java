@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +18,7 @@ class ProcessorLoadTest {
     private final Path directory;
     private final ProcessorLoad load;
     private long timeMs;
+    private int coreCount = 1;
 
     ProcessorLoadTest(@TempDir Path directory) {
         this.directory = directory;
@@ -28,8 +31,11 @@ class ProcessorLoadTest {
         long idleTicks = newTimeMs - ownTicks - otherTicks;
         Files.writeString(
                 directory.resolve("stat"),
-                "cpu  %d 0 %d %d %d 0 0 %d 0 0\ncpu0 1\n"
-                        .formatted(ownTicks, otherTicks, idleTicks / 2, idleTicks - idleTicks / 2, stealTicks));
+                "cpu  %d 0 %d %d %d 0 0 %d 0 0\n"
+                                .formatted(ownTicks, otherTicks, idleTicks / 2, idleTicks - idleTicks / 2, stealTicks)
+                        + IntStream.range(0, coreCount)
+                                .mapToObj("cpu%d 1\n"::formatted)
+                                .collect(Collectors.joining()));
         Files.writeString(
                 Files.createDirectories(directory.resolve("self")).resolve("stat"),
                 "7 (a) b) S 1 7 7 0 -1 4194304 90 0 0 0 %d %d 0 0 20 0\n"
@@ -65,10 +71,25 @@ class ProcessorLoadTest {
     @Test
     void approachesTheLoadAndForgetsAPeakWhileIdle() throws IOException {
         assertThat(measureAt(1000, 0, 900, 0)).isZero();
-        assertThat(measureAt(1250, 0, 1000, 0)).isEqualTo(20);
-        assertThat(measureAt(1499, 0, 1200, 100)).isEqualTo(20);
-        assertThat(measureAt(1500, 0, 1200, 100)).isEqualTo(50);
-        assertThat(measureAt(11_500, 0, 1300, 100)).isEqualTo(2);
+        assertThat(measureAt(1250, 0, 950, 0)).isEqualTo(10);
+        assertThat(measureAt(1499, 0, 1025, 100)).isEqualTo(10);
+        assertThat(measureAt(1500, 0, 1025, 100)).isEqualTo(20);
+        assertThat(measureAt(1750, 0, 1225, 100)).as("a rise to 80%").isEqualTo(65);
+        assertThat(measureAt(2000, 0, 1250, 100)).as("a fall to 10%").isEqualTo(37);
+        assertThat(measureAt(12_000, 0, 1350, 100)).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, 8, 65", "8, 7, 0", "2, 8, 0"})
+    void frequentCallsOnManyCoresDetectABurstWithinHalfAPeriod(int allowedCoreCount, int callCount, int expectedPercent)
+            throws IOException {
+        coreCount = allowedCoreCount;
+        measureAt(1000, 0, 0, 0);
+        for (int index = 1; index < callCount; index++) {
+            assertThat(measureAt(1100, 0, 80, 0)).isZero();
+        }
+
+        assertThat(measureAt(1125, 0, 100, 0)).isEqualTo(expectedPercent);
     }
 
     @Test
