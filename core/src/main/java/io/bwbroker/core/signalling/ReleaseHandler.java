@@ -184,10 +184,7 @@ record ReleaseHandler(
 
     /** The owner of the last link has no allocation across a closed border, and the former neighbour may never answer. */
     private boolean isBorderClosed(String domainId) {
-        return !state.getConfig()
-                .getTopology()
-                .getNeighbours(state.getDomainId())
-                .contains(domainId);
+        return !state.getConfig().isNeighbour(domainId);
     }
 
     /** Only the origin knows whether a request behind a written-off neighbour ends with 410, and so whether its credit is the whole price. */

@@ -178,7 +178,7 @@ record ReleaseRecorder(
         }
         sender.forgetCommit(local);
         LedgerEntry credit = Billing.createCredit(
-                state.getHeader().getCreditCount() + 1, attemptRecord, environment.getDomainTimeMs());
+                state.getHeaderView().getCreditCount() + 1, attemptRecord, environment.getDomainTimeMs());
         log.getOpenEntry()
                 .runWhenDurable(() -> environment.logEvent(
                         "released", local.getReservationId(), "credit of " + credit.getAmountMicros() + " micros"));

@@ -7,6 +7,7 @@ import io.bwbroker.core.model.routing.Router;
 import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainConfig;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ public final class ActiveConfig {
     private final LinkTable links;
     private final Supplier<Topology> topology;
     private final Supplier<Router> router;
+    private final Supplier<Set<String>> neighbourIds;
     private final Supplier<AdmissionControl> admission;
 
     ActiveConfig(String domainId, DomainConfig config, DescriptorTable descriptors, LinkTable links) {
@@ -38,6 +40,7 @@ public final class ActiveConfig {
         Supplier<Topology> graph =
                 sameDirectory == null ? Suppliers.memoize(() -> new Topology(directory)) : sameDirectory.topology;
         this.topology = graph;
+        this.neighbourIds = Suppliers.memoize(() -> Set.copyOf(graph.get().getNeighbours(domainId)));
         this.router = sameDirectory == null
                 ? Suppliers.memoize(() -> new Router(graph.get(), domainId))
                 : sameDirectory.router;
@@ -65,6 +68,11 @@ public final class ActiveConfig {
 
     public Topology getTopology() {
         return topology.get();
+    }
+
+    /** Unlike {@link Topology#getNeighbours}, it visits no links. */
+    public boolean isNeighbour(String otherId) {
+        return neighbourIds.get().contains(otherId);
     }
 
     public Router getRouter() {
