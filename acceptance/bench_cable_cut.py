@@ -52,6 +52,12 @@ class RestorationFollower(FeedFollower):
             self.impaired_times_s.setdefault(feed_id, received_s)
         elif event["type"] == "restored":
             self.restored_times_s[feed_id] = received_s
+        elif event["type"] == "refused":
+            self.refusals.append((received_s, event["request_id"]))
+
+    def list_refusal_reasons(self) -> list[str]:
+        paths = [f"/v1/reservations/{request_id}" for _, request_id in self.refusals]
+        return [call_domain(self.domain, "GET", path)["refusal"]["reason"] for path in paths]
 
 
 class CableCutBenchmark(OutageBenchmark):
@@ -159,8 +165,10 @@ class CableCutBenchmark(OutageBenchmark):
             )
 
         origin_counts = Counter(map(get_origin_id, self.future_feed_ids))
+        refusal_counts = Counter(reason for follower in followers for reason in follower.list_refusal_reasons())
         lines = [
             f"origins={len(origin_counts)} busiest={dict(origin_counts.most_common(3))} killed={sorted(victim_ids)}",
+            f"refused reroutes, including those of the templates, which allow no higher price: {dict(refusal_counts)}",
             *kickoff_lines,
             format_delays("running impaired", self.running_feed_ids, impaired_times_s),
             format_delays("future  impaired", self.future_feed_ids, impaired_times_s),

@@ -38,6 +38,20 @@ Order alone was not enough, which we had not expected. With 1,000 running and 20
 | A pause in proportion to the running notices | Each of ten owners knows only a tenth of them. Not built. |
 | **The owner waits while its running allocations are being released** | It counts them in the index every 200 ms, and gives up after 2 s without a change, or after 10 s. It covers all origins. |
 
+## Runs
+
+`scripts/bench-cable-cut --domains 12`, with three origins, one run each, and a clean audit each. Other work kept the 32 cores at a load average of 25 to 230, so the rows cannot be compared with each other.
+
+| Code | Nodes; load | Running and future feeds; leaders killed | Last running feed | Last feed | Slowest setup |
+| --- | --- | --- | --- | --- | --- |
+| Index and order | JVM; 25 to 37 | 500 and 10,000; 3 | 5.1 s | 21 s | 1.7 s |
+| Index and order | JVM; 24 to 35 | 1,000 and 20,000; 0 | 9.4 s | 48 s | 2.1 s |
+| And the wait, and the origin's memory of full links | Image; over 200 | 500 and 10,000; 3 | 3.2 s | 37 s | 2.5 s |
+| The same | Image; 100 to 200 | 500 and 10,000; 3 | 3.8 s | 51 s | 1.8 s |
+
+A run at full size did not finish within 800 s, at a load average of up to 2,000. In the second row, a fifth of the busiest origin's state thread handled refusals, which suggests that each reroute tried other failed links first.
+With 520 ended outages and 200,000 reservations, a new outage reached its customer after 257 ms, and after 203 ms following a leader transfer, each for 30 ms of the hub's CPU (before: 1.7 s and 34 s).
+
 ## Expiry
 
 An outage is removed a week after its end, if no unreleased allocation that it affected has ended later than a week ago. Until then a termination without the origin, or a recovering
