@@ -48,3 +48,11 @@ resource. A limit on the difference between legs is also a *minimum* delay, so t
 
 The preset's links are sized for an even spread over the shortest routes. A counter model with perfect knowledge fills 40 of them instead of 4 when every feed takes the cheapest, and the kickoff
 then costs 4.5% more than on an empty network. The preset was left as it is.
+
+| Run | Result |
+| --- | --- |
+| `scripts/bench-routes medium 1000 0.3`, on JVMs | 60,429 feeds paid 0.00% more than the cheapest shortest routes. No link filled. |
+| 400 concurrent requests for sold-out backbones among 40 domains, on JVMs | A refusal cost the CPU time of 6.5 setups. |
+| The same among 300 domains, in the simulation | A refusal took 48 signals and a setup 18, counted on each border. |
+
+The machine's load average was above 70 during the two runs on JVMs. A refusal without concurrent requests still needs one attempt for each owner of a full link.
