@@ -182,10 +182,10 @@ class MixedReleaseRestoreTest(test_data_loss.DataLossTestCase):
 
 
 class MixedReleaseRouteTest(test_data_loss.DataLossTestCase):
-    """Of the two routes from a to c, the cheaper one crosses b, which runs the previous release."""
+    """Of the two routes from a to c, one crosses b, which runs the previous release."""
 
     topology = create_topology(
-        [create_domain(domain_id, 1, 9000 if domain_id == "d" else 1000, 1000) for domain_id in "abcd"],
+        [create_domain(domain_id, 1, 1000, 1000) for domain_id in "abcd"],
         [create_link(f"{a}-{b}", a, b, b, 100_000) for a, b in (("a", "b"), ("b", "c"), ("a", "d"), ("d", "c"))],
     )
 
@@ -221,13 +221,13 @@ class MixedReleaseRouteTest(test_data_loss.DataLossTestCase):
         self.wait_for_delays("a")
 
         fast = self.put_until_final("fast", max_delay_us=4000).body
-        cheap = self.put_until_final("cheap", optimize="price").body
-        backup = self.put_until_final("backup", diverse_from="cheap").body
+        self.put_until_final("primary", path=["a-d", "d-c"], optimize="price")
+        backup = self.put_until_final("backup", diverse_from="primary").body
         limited_backup = self.put_until_final("limited-backup", diverse_from="fast").body
 
         self.assertEqual((fast["path"], fast["delay_us"]), (["a-d", "d-c"], 4000))
-        self.assertEqual((cheap["outcome"], cheap["path"], cheap.get("delay_us")), ("confirmed", ["a-b", "b-c"], None))
-        self.assertEqual(backup["path"], ["a-d", "d-c"])
+        self.assertEqual((backup["outcome"], backup["path"]), ("confirmed", ["a-b", "b-c"]))
+        self.assertNotIn("delay_us", backup)
         self.assertEqual(limited_backup["refusal"]["reason"], "no_route")
 
         # The imported file has the serial of the complete descriptor.

@@ -87,8 +87,8 @@ class RouteOptionsIT {
 
     @Test
     void syncAppliesEditedOptionsAndKeepsThoseFromElsewhere() throws IOException {
-        runCommand(0, "book " + writeSchedule("final", "yes,10,"));
-        assertThat(listPaths("final")).contains(List.of("sc", "ct"));
+        runCommand(0, "book " + writeSchedule("final", "yes,10,a"));
+        assertThat(listPaths("final")).containsExactlyInAnyOrder(List.of("sb", "bt"), List.of("sc", "ct"));
         origin.reviseFeed("final", "desk", FeedRevision.EMPTY.withMaxDelayDifferenceUs(9_000L));
 
         Path edited = writeSchedule("final", "yes,4,");
