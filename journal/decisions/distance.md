@@ -71,7 +71,7 @@ A race of 400 with 75 ms for each hop ends in 1.2 to 3.0 s without a false refus
 
 ## Measurements
 
-15 JVM nodes on a 32-core machine with other work, one run each.
+15 JVM nodes on a 32-core machine with other work. No run had a quiet machine.
 
 | Build and load | Load average | p99, ms | Of the floor |
 | --- | --- | --- | --- |
@@ -80,6 +80,8 @@ A race of 400 with 75 ms for each hop ends in 1.2 to 3.0 s without a false refus
 | The same without distance, for 6 s | 44 | 406, all from the first second | |
 | After, with the warm-up of `bwbroker node`, for 6 s | 44 | 745 | 1.24 |
 | The same for 20 s | 51 | 770 | 1.28 |
+| The same, three later runs | 43 to 69 | 2,277; 750; 2,114 | 3.8; 1.25; 3.5 |
+| Between those, without distance | 43 to 61 | 1,475: the nodes lacked processor time | |
 
 No run had a refusal, an election or a violation. 1,500 releases/s had a p99 of 717 ms, and 500 replacements/s 1,253 ms against a floor of 900.
 1,500 replacements/s exceeded the capacity. Their goodput was 533 and 830/s at load averages of 57 and 36, and 1,161/s without distance.
