@@ -52,6 +52,8 @@
 - [Replication engine](decisions/replication-engine.md)
 - [The leader's uncommitted state, and what stays in memory](decisions/leader-state.md)
 - [Handing over from an impaired leader](decisions/leader-health.md)
+- [Several entries in flight between data centres](decisions/entries-in-flight.md)
+- [Preferred leaders, and a site that is cut off](decisions/preferred-leaders.md)
 - [Where the time of a failover goes](decisions/failover-times.md)
 - [Restarts, packet loss and reused terms](decisions/failover-and-reused-terms.md)
 - [The Raft log on disk](decisions/log-storage.md)
@@ -110,6 +112,7 @@
 - [Carrier operations](decisions/carrier-operations.md)
 - [Web console](decisions/console.md)
 - [The gateway keeps no record of a booking](decisions/gateway.md)
+- [Roles, expiry, and the customers of a site](decisions/roles-and-site-customers.md)
 - [Schedule files](decisions/schedule-files.md)
 - [Syncing a revised schedule (94677eb)](decisions/schedule-sync.md)
 - [Revised sheets](decisions/revised-sheets.md)

@@ -814,6 +814,42 @@ paths:
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/sites/{id}/customers:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    put:
+      operationId: setSiteCustomers
+      tags: [operator]
+      summary: Name the only customers that may book to or from a site
+      description: What is booked stays. Any other customer is refused with the reason policy and the rule site_customers.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SiteCustomersRequest"}}}
+      responses:
+        "200":
+          description: The change is durable.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SiteCustomers"}}}
+        "404":
+          description: The domain has no such site.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/site-customers:
+    get:
+      operationId: listSiteCustomers
+      tags: [operator]
+      summary: List the sites that name their customers
+      parameters:
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200":
+          description: One object a line, or an array.
+          content:
+            application/vnd.bwbroker.array+json: {schema: {type: array, items: {$ref: "#/components/schemas/SiteCustomers"}}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/SiteCustomers"}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/domain/terms:
     get:
       operationId: getTerms
@@ -2195,6 +2231,20 @@ components:
       required: [capacity_mbps]
       properties:
         capacity_mbps: {type: integer, format: int64}
+        customers: {type: [array, "null"], items: {type: string}, description: "Only these may book to or from the site. Default: all."}
+    SiteCustomersRequest:
+      type: object
+      additionalProperties: false
+      required: [customers]
+      properties:
+        customers: {type: array, items: {type: string}, description: An empty list opens the site to all.}
+    SiteCustomers:
+      type: object
+      additionalProperties: true
+      required: [id, customers]
+      properties:
+        id: {type: string}
+        customers: {type: array, items: {type: string}}
     Capacity:
       type: object
       additionalProperties: true
@@ -2257,6 +2307,14 @@ components:
       properties:
         id: {type: string, description: "Default: a random one."}
         customer: {type: string, description: "Omit it for an operator token."}
+        role: {$ref: "#/components/schemas/TokenRole"}
+        expires_at: {$ref: "#/components/schemas/RequestTime", description: "Default: never. It cannot exceed that of the caller's token."}
+    TokenRole:
+      type: string
+      enum: [full, viewer, backup]
+      description: |
+        The default is full. A viewer may quote, look up and make any GET but that of the backup. The role backup, for an operator
+        token, may only get the backup and put its time. Any other call gets 403.
     Token:
       type: object
       additionalProperties: true
@@ -2264,6 +2322,8 @@ components:
       properties:
         id: {type: string}
         customer: {type: [string, "null"], description: "Null for an operator token."}
+        role: {$ref: "#/components/schemas/TokenRole"}
+        expires_at: {$ref: "#/components/schemas/Time"}
         current: {type: boolean, description: "In the list of tokens: whether the call was made with this one."}
     BackupLine:
       type: object
@@ -2284,6 +2344,8 @@ components:
       properties:
         id: {type: string}
         customer: {type: [string, "null"]}
+        role: {$ref: "#/components/schemas/TokenRole"}
+        expires_at: {$ref: "#/components/schemas/Time"}
         token: {type: string}
     Removal:
       type: object

@@ -126,11 +126,15 @@ final class Carrier {
 
     /** Calls the element {@code id} of {@code collection}. */
     JsonNode call(String method, String collection, String id, @Nullable Object body) {
+        return call(method, collection + "/" + requireName(id), body);
+    }
+
+    static String requireName(String id) {
         if (!Identifiers.isValidName(id)) {
             throw new CommandException("the ID \"" + Formats.escapeControlCharacters(id)
                     + "\" must be 1 to 64 letters, digits or \"._:-\" that start with a letter or digit");
         }
-        return call(method, collection + "/" + id, body);
+        return id;
     }
 
     List<JsonNode> list(String path) {

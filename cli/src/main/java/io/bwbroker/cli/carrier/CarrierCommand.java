@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,6 +29,7 @@ import picocli.CommandLine.Parameters;
             OutageCommand.class,
             CarrierStatementCommand.class,
             TokenCommand.class,
+            SiteCustomersCommand.class,
             CertificateCommand.class,
             PreferLeaderCommand.class,
             RestartCommand.class,
@@ -132,9 +134,22 @@ public final class CarrierCommand {
     void addSite(
             @Mixin Carrier carrier,
             @Parameters(paramLabel = "ID", description = "Unique in the federation.") String id,
-            @Mixin Capacity capacity)
+            @Mixin Capacity capacity,
+            @Option(
+                            names = "--customer",
+                            paramLabel = "ID",
+                            split = ",",
+                            description = "Only these may book to or from it. Default: all.")
+                    @Nullable
+                    List<String> customers)
             throws IOException {
-        carrier.call("PUT", "sites", id, Map.of("capacity_mbps", capacity.mbps));
+        carrier.call(
+                "PUT",
+                "sites",
+                id,
+                customers == null
+                        ? Map.of("capacity_mbps", capacity.mbps)
+                        : Map.of("capacity_mbps", capacity.mbps, "customers", customers));
         carrier.editSites(sites -> sites.add(id));
         System.out.println("Added site " + id + ". " + DESCRIPTOR_REMINDER);
     }

@@ -53,11 +53,12 @@ record CarrierFile(Federation federation, List<Member> members) {
                         parseList(
                                 root,
                                 "sites",
-                                List.of("id", "capacity_mbps"),
+                                List.of("id", "capacity_mbps", "customers"),
                                 entry -> new Federation.Site(
                                         FederationParser.registerId(entry, linkEntries),
                                         domainId,
-                                        FederationParser.parseCapacity(entry)))),
+                                        FederationParser.parseCapacity(entry),
+                                        FederationParser.parseSiteCustomers(entry)))),
                 members);
     }
 

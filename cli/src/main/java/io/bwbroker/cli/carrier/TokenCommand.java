@@ -4,15 +4,24 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.bwbroker.cli.support.ClusterManifest;
 import io.bwbroker.cli.support.ClusterManifest.Domain;
 import io.bwbroker.cli.support.CommandException;
+import io.bwbroker.cli.support.text.InvalidValueException;
+import io.bwbroker.cli.support.text.Quantities;
+import io.bwbroker.cli.support.text.ValueParser;
 import io.bwbroker.client.OperatorClient;
 import io.bwbroker.core.model.names.Tokens;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -36,7 +45,50 @@ final class TokenCommand {
         boolean operator;
     }
 
-    record TokenRequest(String id, @Nullable String customer) {}
+    /** A picocli mixin with the limits of a new token. */
+    static final class Limits {
+        private static final Pattern DAYS = Pattern.compile("(\\d{1,5}) ?d(ays?)?", Pattern.CASE_INSENSITIVE);
+
+        @Option(
+                names = "--role",
+                paramLabel = "ROLE",
+                description = "full (the default); viewer, which only reads; or backup, which only takes backups.")
+        @Nullable
+        String role;
+
+        @Option(names = "--expires", paramLabel = "DURATION", description = "Such as 90d or 12h. Default: never.")
+        @Nullable
+        String lifetime;
+
+        TokenRequest createRequest(String id, @Nullable String customer) {
+            Instant expiry = lifetime == null
+                    ? null
+                    : Instant.now()
+                            .truncatedTo(ChronoUnit.SECONDS)
+                            .plusSeconds(1)
+                            .plus(ValueParser.parseOption("--expires", lifetime, Limits::parseLifetime));
+            return new TokenRequest(id, customer, role == null ? null : role.toLowerCase(Locale.ROOT), expiry);
+        }
+
+        private static Duration parseLifetime(String text) throws InvalidValueException {
+            Matcher days = DAYS.matcher(text);
+            return Quantities.parseDuration(days.matches() ? 24 * Integer.parseInt(days.group(1)) + "h" : text);
+        }
+    }
+
+    record TokenRequest(
+            String id,
+            @Nullable String customer,
+            @Nullable String role,
+            @Nullable Instant expiresAt) {
+        TokenRequest(String id) {
+            this(id, null, null, null);
+        }
+
+        boolean hasFullRole() {
+            return role == null || role.equals("full");
+        }
+    }
 
     @Command(
             name = "create",
@@ -44,17 +96,44 @@ final class TokenCommand {
     void createToken(
             @Mixin Carrier carrier,
             @Parameters(paramLabel = "ID", description = ID_DESCRIPTION) String id,
-            @ArgGroup(multiplicity = "1") Owner owner)
+            @ArgGroup @Nullable Owner owner,
+            @Mixin Limits limits,
+            @Option(
+                            names = "--output-dir",
+                            paramLabel = "DIR",
+                            description = "Writes only this token to a new directory, which works as --dir.")
+                    @Nullable
+                    Path outputDirectory)
             throws IOException {
-        String customer = owner.customer;
-        if (customer == null) {
-            System.out.println(requestToken(carrier, id, null));
+        String customer = owner == null ? null : owner.customer;
+        if (owner == null && limits.role == null) {
+            throw new CommandException("give --customer, --operator or --role");
+        }
+        TokenRequest request = limits.createRequest(id, customer);
+        if (outputDirectory != null) {
+            if (Files.exists(outputDirectory.resolve(ClusterManifest.FILE_NAME))) {
+                throw new CommandException(
+                        "--output-dir " + outputDirectory + " already has a " + ClusterManifest.FILE_NAME);
+            }
+            Files.createDirectories(outputDirectory);
+            CustomerDirectories.writeOne(
+                    outputDirectory,
+                    carrier.getDirectory(),
+                    carrier.readDomain(),
+                    customer,
+                    requestToken(carrier, request));
+            System.out.println("Give its holder " + outputDirectory + ", which works as their --dir.");
+            return;
+        }
+        // A customer's directory keeps the token with which it books.
+        if (customer == null || !request.hasFullRole()) {
+            System.out.println(requestToken(carrier, request));
             return;
         }
         try (var _ = carrier.acquireLock()) {
             Domain domain = carrier.readDomain();
             Map<String, String> customerTokens = new LinkedHashMap<>(domain.customerTokens());
-            customerTokens.put(customer, requestToken(carrier, id, customer));
+            customerTokens.put(customer, requestToken(carrier, request));
             writeTokens(carrier, domain.operatorToken(), customerTokens);
         }
         System.out.println("Give the customer " + CustomerDirectories.getDirectory(carrier.getDirectory(), customer)
@@ -69,7 +148,7 @@ final class TokenCommand {
             if (revokeReplacedToken(carrier) && id.equals(findCurrentTokenId(carrier))) {
                 return;
             }
-            replaceOperatorToken(carrier, requestToken(carrier, id, null));
+            replaceOperatorToken(carrier, requestToken(carrier, new TokenRequest(id)));
         }
     }
 
@@ -84,7 +163,7 @@ final class TokenCommand {
                         .createOperatorToken(carrier.readDomain().id()))) {
             replaceOperatorToken(
                     carrier,
-                    client.call("POST", "/v1/domain/tokens", new TokenRequest(id, null))
+                    client.call("POST", "/v1/domain/tokens", new TokenRequest(id))
                             .path("token")
                             .asText());
         }
@@ -148,15 +227,15 @@ final class TokenCommand {
         System.out.println("Revoked " + id + ".");
     }
 
-    @Command(name = "list", description = "Lists the valid tokens. One without a customer is an operator's.")
+    @Command(
+            name = "list",
+            description = "Lists the tokens that are not revoked. One without a customer is an operator's.")
     void listTokens(@Mixin Carrier carrier) {
-        carrier.printListing("tokens", "id", "customer", "current");
+        carrier.printListing("tokens", "id", "customer", "current", "role", "expires_at");
     }
 
-    private static String requestToken(Carrier carrier, String id, @Nullable String customer) {
-        return carrier.call("POST", "tokens", new TokenRequest(id, customer))
-                .path("token")
-                .asText();
+    private static String requestToken(Carrier carrier, TokenRequest request) {
+        return carrier.call("POST", "tokens", request).path("token").asText();
     }
 
     private static String findCurrentTokenId(Carrier carrier) {

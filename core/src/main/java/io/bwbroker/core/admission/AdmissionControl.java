@@ -1,5 +1,7 @@
 package io.bwbroker.core.admission;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.math.LongMath;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.calendar.FreeCapacity;
@@ -15,6 +17,7 @@ import io.bwbroker.core.model.tariff.Tariff;
 import io.bwbroker.proto.Admission;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.ListPrice;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.PriceScope;
@@ -33,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 /** Decides attempts by one version of a domain's configuration. It changes nothing. */
 public final class AdmissionControl {
     /** The built-in rules that refuse a request on every path alike. */
-    public static final Set<String> PATH_INDEPENDENT_RULES =
-            Set.of("max_request_mbps", "max_duration_s", "denied_customers", "denied_origins", "horizon");
+    public static final Set<String> PATH_INDEPENDENT_RULES = Set.of(
+            "max_request_mbps", "max_duration_s", "denied_customers", "denied_origins", "site_customers", "horizon");
 
     /** Keeps the price scopes of the longest path within one frame. */
     public static final int MAX_EXCEPTED_NEIGHBOURS = 32;
@@ -52,14 +55,17 @@ public final class AdmissionControl {
     private final RuleSet rules;
     private final Set<String> deniedCustomers;
     private final Set<String> deniedOrigins;
+    /** A site without an entry is open to all. */
+    private final SetMultimap<String, String> customersBySite = HashMultimap.create();
     /** The upstream neighbours that have rates of their own. */
     private final List<String> ratedNeighbours;
 
     private final Topology topology;
     private final Function<String, LinkCalendar> calendars;
 
-    public AdmissionControl(Terms terms, Topology topology, Function<String, LinkCalendar> calendars) {
-        this.terms = terms;
+    public AdmissionControl(DomainConfig config, Topology topology, Function<String, LinkCalendar> calendars) {
+        this.terms = config.getTerms();
+        config.getSiteCustomersList().forEach(site -> customersBySite.putAll(site.getSite(), site.getCustomersList()));
         this.timeZoneKnown = Tariff.isKnownZone(terms.getPricing().getTimeZone());
         this.tariff = Tariff.parse(timeZoneKnown ? terms.getPricing() : Pricing.getDefaultInstance());
         this.offerTemplate = OfferList.copyOf(List.of(
@@ -155,6 +161,17 @@ public final class AdmissionControl {
         }
         if (!deniedOrigins.isEmpty() && deniedOrigins.contains(local.getOrigin())) {
             return refuseByRule(local, "denied_origins", "does not admit the origin " + local.getOrigin());
+        }
+        if (!customersBySite.isEmpty()) {
+            // A path's own links have no entry, since links and sites share one namespace.
+            for (String site : List.of(local.getIngress(), local.getEgress())) {
+                if (customersBySite.containsKey(site) && !customersBySite.containsEntry(site, local.getCustomer())) {
+                    return refuseByRule(
+                            local,
+                            "site_customers",
+                            "does not admit the customer " + local.getCustomer() + " at " + site);
+                }
+            }
         }
         if (!local.isOrigin() && !isWithinQuota(1, local.getMbps())) {
             return refuseByRule(

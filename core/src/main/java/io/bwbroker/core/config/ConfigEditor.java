@@ -15,6 +15,7 @@ import io.bwbroker.proto.LinkUpdate;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.NodeAddress;
 import io.bwbroker.proto.Outage;
+import io.bwbroker.proto.SiteCustomers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -65,10 +66,11 @@ public final class ConfigEditor {
             case REVOKE_CREDENTIAL -> {
                 result.removeCredentials(getIndex(
                         "token", config.getCredentialsList(), Credential::getId, change.getRevokeCredential()));
-                if (result.getCredentialsList().stream()
-                        .noneMatch(credential -> credential.getCustomer().isEmpty())) {
+                if (result.getCredentialsList().stream().noneMatch(Credentials::isPermanentOperatorToken)) {
                     throw new InvalidInputException(
-                            Reply.Kind.CONFLICT, "id", "the last operator token cannot be revoked");
+                            Reply.Kind.CONFLICT,
+                            "id",
+                            "the last operator token with the role full and no expiry cannot be revoked");
                 }
             }
             case PUT_DESCRIPTOR -> {
@@ -100,6 +102,17 @@ public final class ConfigEditor {
                         own.getSitesList().contains(change.getAddSite().getId()))) {
                     own.addSites(change.getAddSite().getId());
                 }
+                if (change.hasAddedSiteCustomers()) {
+                    setSiteCustomers(
+                            result,
+                            change.getAddSite().getId(),
+                            change.getAddedSiteCustomers().getNamesList());
+                }
+            }
+            case SET_SITE_CUSTOMERS -> {
+                SiteCustomers access = change.getSetSiteCustomers();
+                int _ = getIndex("site", own.getSitesList(), Function.identity(), access.getSite());
+                setSiteCustomers(result, access.getSite(), access.getCustomersList());
             }
             case SET_NODE_ADDRESS ->
                 own.setNodes(
@@ -132,6 +145,7 @@ public final class ConfigEditor {
                 sites.remove(getIndex("site", sites, Function.identity(), change.getRemoveSite()));
                 own.clearSites().addAllSites(sites);
                 removeCapacity(result, config, change.getRemoveSite());
+                setSiteCustomers(result, change.getRemoveSite(), List.of());
             }
             case REMOVE_DESCRIPTOR -> {
                 if (change.getRemoveDescriptor().equals(domainId)) {
@@ -166,6 +180,16 @@ public final class ConfigEditor {
                 || change.hasRemoveSite()
                 || change.hasSetNodeAddress()
                 || change.hasSetCaCertificates();
+    }
+
+    private static void setSiteCustomers(DomainConfig.Builder config, String site, List<String> customers) {
+        int index = findIndex(config.getSiteCustomersList(), SiteCustomers::getSite, site);
+        if (index >= 0) {
+            config.removeSiteCustomers(index);
+        }
+        if (!customers.isEmpty()) {
+            config.addSiteCustomers(SiteCustomers.newBuilder().setSite(site).addAllCustomers(customers));
+        }
     }
 
     private static int findOwnDescriptorIndex(String domainId, Directory directory) {

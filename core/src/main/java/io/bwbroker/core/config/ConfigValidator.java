@@ -56,6 +56,7 @@ public final class ConfigValidator {
         Set<String> ownLinkIds = listLinkIds(validateDirectory(domainId, config.getDirectory()));
         validateCapacities(config, ownLinkIds);
         validateCredentials(config.getCredentialsList());
+        config.getSiteCustomersList().forEach(site -> validateCustomers(site.getCustomersList()));
     }
 
     /** Returns the result of a new {@code change} of the valid {@code config}. It checks only what has changed. */
@@ -71,6 +72,8 @@ public final class ConfigValidator {
                 .anyMatch(capacity -> capacity.getId().equals(linkId));
         switch (change.getChangeCase()) {
             case SET_TERMS -> validateTerms(change.getSetTerms());
+            case SET_SITE_CUSTOMERS ->
+                validateCustomers(change.getSetSiteCustomers().getCustomersList());
             case SET_CAPACITY -> checkCapacity(change.getSetCapacity().getCapacityMbps());
             case PUT_MAINTENANCE_WINDOW -> validateWindow(change.getPutMaintenanceWindow(), isOwnLink);
             case ADD_CREDENTIAL -> {
@@ -100,6 +103,7 @@ public final class ConfigValidator {
                 checkCapacity(update.getCapacityMbps());
             }
             case ADD_SITE -> {
+                validateCustomers(change.getAddedSiteCustomers().getNamesList());
                 checkName("sites", change.getAddSite().getId());
                 checkCapacity(change.getAddSite().getCapacityMbps());
                 checkLinkIdsUnused(domainId, Set.of(change.getAddSite().getId()), config.getDirectory());
@@ -315,6 +319,10 @@ public final class ConfigValidator {
         checkRange("capacity_mbps", capacityMbps, 0, Limits.MAX_MBPS);
     }
 
+    private static void validateCustomers(List<String> customers) {
+        customers.forEach(name -> checkName("customers", name));
+    }
+
     private static void validateCredentials(List<Credential> credentials) {
         Set<String> ids = new HashSet<>();
         Set<String> hashes = new HashSet<>();
@@ -328,6 +336,9 @@ public final class ConfigValidator {
         checkName("id", credential.getId());
         if (!credential.getCustomer().isEmpty()) {
             checkName("customer", credential.getCustomer());
+            if (credential.getRole() == Credential.Role.BACKUP) {
+                throw new InvalidInputException("role", "backup is only for an operator token, without a customer");
+            }
         }
         if (!SHA_256.matcher(credential.getTokenSha256()).matches() || !isHashUnique) {
             throw new InvalidInputException(

@@ -44,8 +44,7 @@ public final class ActiveConfig {
         this.router = sameDirectory == null
                 ? Suppliers.memoize(() -> new Router(graph.get(), domainId))
                 : sameDirectory.router;
-        this.admission =
-                Suppliers.memoize(() -> new AdmissionControl(config.getTerms(), topology.get(), links::getCalendar));
+        this.admission = Suppliers.memoize(() -> new AdmissionControl(config, topology.get(), links::getCalendar));
     }
 
     /** Returns the next version, which keeps the topology if the directory is unchanged. */

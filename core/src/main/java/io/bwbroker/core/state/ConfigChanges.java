@@ -11,6 +11,7 @@ import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.proto.BootstrapRecord;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.ConfigChangeEntry;
+import io.bwbroker.proto.Credential;
 import io.bwbroker.proto.DescriptorRow;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DirectoryChange;
@@ -70,6 +71,12 @@ public record ConfigChanges(DomainState state, LeaderLog log, ClockGuard clockGu
             }
             case PUT_MAINTENANCE_WINDOW ->
                 checkLoad(window.getLink(), window.getCapacityMbps(), window.getStartS(), window.getEndS());
+            case ADD_CREDENTIAL -> {
+                Credential token = change.getAddCredential();
+                if (token.hasExpiryS() && token.getExpiryS() <= environment.getDomainTimeMs() / 1000) {
+                    throw new InvalidInputException("expires_at", "has already passed");
+                }
+            }
             case REMOVE_LINK -> checkUnused(change.getRemoveLink());
             case REMOVE_SITE -> checkUnused(change.getRemoveSite());
             default -> {}

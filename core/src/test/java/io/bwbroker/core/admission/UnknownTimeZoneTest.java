@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Directory;
+import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.Pricing;
 import io.bwbroker.proto.Terms;
@@ -33,9 +34,10 @@ class UnknownTimeZoneTest {
                 .addDomains("d0")
                 .build();
 
-        Verdict verdict = new AdmissionControl(terms, topology, linkId -> {
-                    throw new AssertionError(linkId);
-                })
+        Verdict verdict = new AdmissionControl(
+                        DomainConfig.newBuilder().setTerms(terms).build(), topology, linkId -> {
+                            throw new AssertionError(linkId);
+                        })
                 .evaluateAttempt(LocalAttempt.parseStored(attempt.toByteString(), "d0"), 0, List.of());
 
         assertThat(((Verdict.Refused) verdict).refusal().getRule()).isEqualTo("time_zone");

@@ -20,7 +20,8 @@ public record WitnessRoutes(BrokerService broker) {
     public void addTo(RouteTable routes) {
         routes.add(new Route("GET", "/v1/domain/witnesses", OPERATOR, call -> respond(call, broker::getWitnesses)));
         routes.add(new Route("PUT", "/v1/domain/witnesses", OPERATOR, this::pinWitnesses));
-        routes.add(new Route("PUT", "/v1/domain/last-backup", OPERATOR, this::recordBackup));
+        routes.add(new Route("PUT", "/v1/domain/last-backup", OPERATOR, this::recordBackup)
+                .withEffect(Route.Effect.BACKUP));
     }
 
     private void pinWitnesses(ApiCall call) {

@@ -1,6 +1,7 @@
 package io.bwbroker.node.documents;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.bwbroker.core.config.Credentials;
 import io.bwbroker.node.config.NodeConfig.Member;
 import io.bwbroker.node.json.Json;
 import io.bwbroker.node.json.ProtoJson;
@@ -14,6 +15,7 @@ import io.bwbroker.proto.Link;
 import io.bwbroker.proto.LinkUpdate;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.NodeAddress;
+import io.bwbroker.proto.SiteCustomers;
 import java.io.IOException;
 import java.util.Locale;
 
@@ -93,6 +95,15 @@ public final class ConfigDocuments {
     public static void writeCredential(JsonGenerator json, Credential credential) throws IOException {
         json.writeStringField("id", credential.getId());
         Json.writeNullable(json, "customer", credential.getCustomer());
+        json.writeStringField("role", Credentials.formatRole(credential.getRole()));
+        if (credential.hasExpiryS()) {
+            Json.writeTime(json, "expires_at", credential.getExpiryS());
+        }
+    }
+
+    public static void writeSiteCustomers(JsonGenerator json, SiteCustomers site) throws IOException {
+        json.writeStringField("id", site.getSite());
+        Json.writeStrings(json, "customers", site.getCustomersList());
     }
 
     public static void writeChange(JsonGenerator json, ConfigChangeEntry entry) throws IOException {

@@ -2,14 +2,15 @@ package io.bwbroker.node.documents;
 
 import io.bwbroker.node.json.JsonReader;
 import io.bwbroker.proto.AddLink;
+import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Credential;
 import io.bwbroker.proto.Link;
-import io.bwbroker.proto.LinkCapacity;
 import io.bwbroker.proto.LinkUpdate;
 import io.bwbroker.proto.LinkUpdateOrBuilder;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.NodeAddress;
 import io.bwbroker.proto.PreferredLeaders;
+import io.bwbroker.proto.SiteCustomers;
 import java.util.List;
 
 /** Parses the flat bodies of operator calls. {@code id} comes from the path. */
@@ -17,12 +18,27 @@ public final class ConfigRequests {
 
     private ConfigRequests() {}
 
-    public static LinkCapacity parseCapacity(String id, byte[] bytes) {
-        return LinkCapacity.newBuilder()
+    public static ConfigChange.Builder parseSite(String id, byte[] bytes) {
+        JsonReader body = JsonReader.parseBody(bytes, List.of("capacity_mbps", "customers"));
+        ConfigChange.Builder change = ConfigChange.newBuilder();
+        change.getAddSiteBuilder()
                 .setId(id)
-                .setCapacityMbps(JsonReader.parseBody(bytes, List.of("capacity_mbps"))
-                        .getField("capacity_mbps")
-                        .getLong())
+                .setCapacityMbps(body.getField("capacity_mbps").getLong());
+        if (body.getField("customers").isPresent()) {
+            change.getAddedSiteCustomersBuilder()
+                    .addAllNames(body.getField("customers").getStrings());
+        }
+        return change;
+    }
+
+    public static SiteCustomers parseSiteCustomers(String id, byte[] bytes) {
+        JsonReader customers = JsonReader.parseBody(bytes, List.of("customers")).getField("customers");
+        if (!customers.isPresent()) {
+            throw customers.createError("is missing; an empty list opens the site to all");
+        }
+        return SiteCustomers.newBuilder()
+                .setSite(id)
+                .addAllCustomers(customers.getStrings())
                 .build();
     }
 
@@ -86,7 +102,7 @@ public final class ConfigRequests {
 
     /** An empty {@code customer} is rejected: an unset shell variable must not yield an operator token. */
     public static Credential.Builder parseCredential(byte[] bytes, String defaultId) {
-        JsonReader body = JsonReader.parseBody(bytes, List.of("id", "customer"));
+        JsonReader body = JsonReader.parseBody(bytes, List.of("id", "customer", "role", "expires_at"));
         Credential.Builder credential =
                 Credential.newBuilder().setId(body.getField("id").getStringOrDefault(defaultId));
         JsonReader customer = body.getField("customer");
@@ -94,6 +110,17 @@ public final class ConfigRequests {
             throw customer.createError("must not be empty; omit it for an operator token");
         }
         credential.setCustomer(customer.getStringOrDefault(""));
+        JsonReader role = body.getField("role");
+        credential.setRole(
+                switch (role.getStringOrDefault("full")) {
+                    case "full" -> Credential.Role.FULL;
+                    case "viewer" -> Credential.Role.VIEWER;
+                    case "backup" -> Credential.Role.BACKUP;
+                    default -> throw role.createError("must be full, viewer or backup");
+                });
+        if (body.getField("expires_at").isPresent()) {
+            credential.setExpiryS(body.getField("expires_at").getTimeS());
+        }
         return credential;
     }
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the credential of a bearer token. Timing depends only on a token's length and hash, never on its prefix. */
@@ -30,9 +31,12 @@ final class Authenticator {
     private final List<VerifiedHeader> verifiedHeaders = new ArrayList<>();
     private final AuthorityTokens authorityTokens = new AuthorityTokens();
     private final String domainId;
+    private final LongSupplier clockMs;
     private @Nullable DomainConfig indexedConfig;
 
-    Authenticator(String domainId) {
+    /** {@code clockMs} decides whether a token has expired. */
+    Authenticator(String domainId, LongSupplier clockMs) {
+        this.clockMs = clockMs;
         this.domainId = domainId;
     }
 
@@ -55,6 +59,13 @@ final class Authenticator {
 
     @Nullable
     Credential findCredential(@Nullable AsciiString authorization, DomainConfig config) {
+        Credential credential = findStoredCredential(authorization, config);
+        return credential != null && credential.hasExpiryS() && credential.getExpiryS() <= clockMs.getAsLong() / 1000
+                ? null
+                : credential;
+    }
+
+    private @Nullable Credential findStoredCredential(@Nullable AsciiString authorization, DomainConfig config) {
         if (authorization == null || !isBearer(authorization)) {
             return null;
         }

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.Immutable;
 import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.config.Credentials;
 import io.bwbroker.node.config.NodeConfig.Member;
 import io.bwbroker.node.http.Route.Access;
 import io.bwbroker.node.http.transport.ApiLimits;
@@ -44,7 +45,8 @@ public final class Dispatcher implements ConnectionSet.Handler {
     /** Encoded on first use, and then shared, so that a shed request costs no JSON. */
     private static final class Problems {
         static final Response OVERLOADED = Response.createProblem(429, "the node has too many unanswered calls");
-        static final Response UNKNOWN_TOKEN = Response.createProblem(401, "the token is not valid in this domain");
+        static final Response UNKNOWN_TOKEN =
+                Response.createProblem(401, "the token is not valid in this domain, or has expired");
         static final Response NO_LEADER = Response.createProblem(503, "the domain has no reachable leader");
     }
 
@@ -80,7 +82,8 @@ public final class Dispatcher implements ConnectionSet.Handler {
         this.counters = counters;
         this.leaderLocator = leaderLocator;
         this.forwarder = forwarder;
-        this.authenticator = createAuthenticator();
+        this.authenticator = new Authenticator(
+                leaderLocator.getDomainId(), () -> broker.getLocalView().getTimeMs());
         this.budget = new CallBudget(limits.maxCallCount());
     }
 
@@ -113,9 +116,9 @@ public final class Dispatcher implements ConnectionSet.Handler {
         return publishedView;
     }
 
-    /** Each thread has its own. */
+    /** Each other thread has its own. It only selects the thread of a call, so this node's clock suffices. */
     Authenticator createAuthenticator() {
-        return new Authenticator(leaderLocator.getDomainId());
+        return new Authenticator(leaderLocator.getDomainId(), System::currentTimeMillis);
     }
 
     public void publishView() {
@@ -269,9 +272,14 @@ public final class Dispatcher implements ConnectionSet.Handler {
 
     private static void authorizeCall(ApiCall call, Credential credential) {
         boolean operator = credential.getCustomer().isEmpty();
-        if (!call.getRoute().permits(credential)) {
+        if (!call.getRoute().permitsKind(credential)) {
             call.respond(Response.createProblem(
                     403, "this call needs " + (operator ? "a customer token" : "an operator token")));
+        } else if (!call.getRoute().permitsRole(credential.getRole())) {
+            call.respond(Response.createProblem(
+                    403,
+                    "a token with the role " + Credentials.formatRole(credential.getRole())
+                            + " may not make this call"));
         } else {
             call.runHandler(credential);
         }

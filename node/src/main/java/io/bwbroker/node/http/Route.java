@@ -24,6 +24,7 @@ public record Route(
         String method,
         String pattern,
         Access access,
+        Effect effect,
         boolean repeatable,
         boolean lowPriority,
         List<String> queryParameters,
@@ -47,12 +48,25 @@ public record Route(
         OPERATOR
     }
 
+    /** Determines the roles that may make a call. */
+    public enum Effect {
+        READ,
+        /** Reads the domain's secret, or records that. */
+        BACKUP,
+        WRITE;
+
+        static Effect fromMethod(String method) {
+            return method.equals("GET") ? READ : WRITE;
+        }
+    }
+
     /** The route takes no query parameter, and a body unless {@code method} is GET or DELETE. */
     public Route(String method, String pattern, Access access, Consumer<ApiCall> handler) {
         this(
                 method,
                 pattern,
                 access,
+                Effect.fromMethod(method),
                 true,
                 false,
                 List.of(),
@@ -63,27 +77,42 @@ public record Route(
     /** {@code parser} may run on an I/O thread, before the call is authorized, so it must have no effect. */
     public static <T> Route createWithParser(
             String method, String pattern, Access access, Function<byte[], T> parser, BiConsumer<ApiCall, T> handler) {
-        return new Route(method, pattern, access, true, false, List.of(), ApiLimits.MAX_BODY_BYTES, body -> {
-            T value = parser.apply(body);
-            return call -> handler.accept(call, value);
-        });
+        return new Route(
+                method,
+                pattern,
+                access,
+                Effect.fromMethod(method),
+                true,
+                false,
+                List.of(),
+                ApiLimits.MAX_BODY_BYTES,
+                body -> {
+                    T value = parser.apply(body);
+                    return call -> handler.accept(call, value);
+                });
     }
 
     public Route withoutRepetition() {
-        return new Route(method, pattern, access, false, lowPriority, queryParameters, maxBodyBytes, handler);
+        return new Route(method, pattern, access, effect, false, lowPriority, queryParameters, maxBodyBytes, handler);
+    }
+
+    public Route withEffect(Effect newEffect) {
+        return new Route(
+                method, pattern, access, newEffect, repeatable, lowPriority, queryParameters, maxBodyBytes, handler);
     }
 
     public Route withLowPriority() {
-        return new Route(method, pattern, access, repeatable, true, queryParameters, maxBodyBytes, handler);
+        return new Route(method, pattern, access, effect, repeatable, true, queryParameters, maxBodyBytes, handler);
     }
 
     public Route withQueryParameters(String... names) {
-        return new Route(method, pattern, access, repeatable, lowPriority, List.of(names), maxBodyBytes, handler);
+        return new Route(
+                method, pattern, access, effect, repeatable, lowPriority, List.of(names), maxBodyBytes, handler);
     }
 
     /** A limit above {@link ApiLimits#MAX_BODY_BYTES} does not apply to a token of the wrong kind. */
     public Route withMaxBodyBytes(int byteCount) {
-        return new Route(method, pattern, access, repeatable, lowPriority, queryParameters, byteCount, handler);
+        return new Route(method, pattern, access, effect, repeatable, lowPriority, queryParameters, byteCount, handler);
     }
 
     /** Returns how long the handler may be silent by design. */
@@ -92,6 +121,19 @@ public record Route(
     }
 
     boolean permits(Credential credential) {
+        return permitsKind(credential) && permitsRole(credential.getRole());
+    }
+
+    boolean permitsRole(Credential.Role role) {
+        return switch (role) {
+            case FULL -> true;
+            case VIEWER -> effect == Effect.READ;
+            case BACKUP -> effect == Effect.BACKUP;
+            case UNRECOGNIZED -> false;
+        };
+    }
+
+    boolean permitsKind(Credential credential) {
         return access != (credential.getCustomer().isEmpty() ? Access.CUSTOMER : Access.OPERATOR);
     }
 

@@ -26,14 +26,15 @@ import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Credential;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.DomainDescriptor;
-import io.bwbroker.proto.LinkCapacity;
 import io.bwbroker.proto.LinkUpdate;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.NodeAddress;
 import io.bwbroker.proto.PreferredLeaders;
+import io.bwbroker.proto.SiteCustomers;
 import io.bwbroker.proto.Terms;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +66,7 @@ public final class ConfigRoutes {
         routes.add(createEditRoute("PATCH", "links/{id}", ConfigRoutes::updateLink));
         routes.add(createEditRoute("PUT", "links/{id}", ConfigRoutes::addLink));
         routes.add(createEditRoute("PUT", "sites/{id}", ConfigRoutes::addSite));
+        routes.add(createEditRoute("PUT", "sites/{id}/customers", ConfigRoutes::setSiteCustomers));
         routes.add(createRemovalRoute("links/{id}", ConfigChange.Builder::setRemoveLink));
         routes.add(createRemovalRoute("sites/{id}", ConfigChange.Builder::setRemoveSite));
         routes.add(createRemovalRoute("descriptors/{domain}", ConfigChange.Builder::setRemoveDescriptor));
@@ -167,10 +169,17 @@ public final class ConfigRoutes {
     }
 
     private static Edit addSite(ApiCall call) {
-        LinkCapacity capacity = ConfigRequests.parseCapacity(call.getParameter(), call.getBody());
+        ConfigChange.Builder change = ConfigRequests.parseSite(call.getParameter(), call.getBody());
         return new Edit(
-                ConfigChange.newBuilder().setAddSite(capacity),
-                describeCapacity(capacity.getId(), capacity.getCapacityMbps()));
+                change,
+                describeCapacity(call.getParameter(), change.getAddSite().getCapacityMbps()));
+    }
+
+    private static Edit setSiteCustomers(ApiCall call) {
+        SiteCustomers site = ConfigRequests.parseSiteCustomers(call.getParameter(), call.getBody());
+        return new Edit(
+                ConfigChange.newBuilder().setSetSiteCustomers(site),
+                Response.createJson(200, json -> ConfigDocuments.writeSiteCustomers(json, site)));
     }
 
     /** Validation caches the compiled rules, so the broker's own validation does not stall the state thread. */
@@ -189,10 +198,18 @@ public final class ConfigRoutes {
 
     private static Edit createToken(ApiCall call) {
         String token = TokenGenerator.generateToken();
-        Credential credential = ConfigRequests.parseCredential(
-                        call.getBody(), UUID.randomUUID().toString())
-                .setTokenSha256(Tokens.hashToken(token))
-                .build();
+        Credential.Builder requested =
+                ConfigRequests.parseCredential(call.getBody(), UUID.randomUUID().toString());
+        Credential creator = call.getCredential();
+        // Otherwise its holder could outlast the expiry with a token of their own making.
+        if (creator.hasExpiryS() && (!requested.hasExpiryS() || requested.getExpiryS() > creator.getExpiryS())) {
+            throw new InvalidInputException(
+                    "expires_at",
+                    "must not be later than that of the caller's token, "
+                            + Instant.ofEpochSecond(creator.getExpiryS()));
+        }
+        Credential credential =
+                requested.setTokenSha256(Tokens.hashToken(token)).build();
         return new Edit(ConfigChange.newBuilder().setAddCredential(credential), Response.createJson(201, json -> {
             ConfigDocuments.writeCredential(json, credential);
             json.writeStringField("token", token);

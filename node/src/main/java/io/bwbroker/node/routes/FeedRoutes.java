@@ -28,6 +28,7 @@ record FeedRoutes(DocumentContext.Factory contexts, BrokerService broker) {
         routes.add(new Route("GET", FEED_PATTERN + "/refund", CUSTOMER, this::getRefund));
         routes.add(Route.createWithParser(
                         "POST", FEED_PATTERN + "/quotes", CUSTOMER, FeedRequests::parseRevision, this::quoteRevision)
+                .withEffect(Route.Effect.READ)
                 .withLowPriority());
         routes.add(Route.createWithParser(
                 "PUT", REVISION_PATTERN, CUSTOMER, FeedRequests::parseRevision, this::putRevision));

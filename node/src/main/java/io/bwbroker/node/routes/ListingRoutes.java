@@ -106,7 +106,12 @@ public final class ListingRoutes {
                 "descriptors",
                 call -> listView(call, DomainView::listDescriptors, ConfigDocuments::writeDescriptorRow),
                 "limit");
-        addRoute(routes, "backup", this::streamBackup);
+        addRoute(
+                routes,
+                "site-customers",
+                call -> listView(
+                        call, view -> view.getConfig().getSiteCustomersList(), ConfigDocuments::writeSiteCustomers));
+        routes.add(new Route("GET", "/v1/domain/backup", OPERATOR, this::streamBackup).withEffect(Route.Effect.BACKUP));
     }
 
     private static void addRoute(RouteTable routes, String name, Consumer<ApiCall> handler, String... queryParameters) {

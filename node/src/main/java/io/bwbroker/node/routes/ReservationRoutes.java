@@ -51,6 +51,7 @@ public final class ReservationRoutes {
         routes.add(new Route("DELETE", RESERVATION_PATTERN, CUSTOMER, this::releaseReservation));
         routes.add(Route.createWithParser(
                         "POST", "/v1/quotes", CUSTOMER, ReservationRequests::parseRequest, this::createQuote)
+                .withEffect(Route.Effect.READ)
                 .withLowPriority());
         routes.add(new Route(
                         "GET", "/v1/reservations", CUSTOMER, call -> listPage(call, ReservationPage.Kind.RESERVATIONS))
@@ -65,6 +66,7 @@ public final class ReservationRoutes {
         routes.add(new Route("GET", GROUP_PATTERN, CUSTOMER, this::getGroup));
         routes.add(Route.createWithParser(
                         "POST", "/v1/transit-lookups", CUSTOMER, TransitLookup::parse, this::lookUpTransit)
+                .withEffect(Route.Effect.READ)
                 .withMaxBodyBytes(MAX_BULK_BODY_BYTES)
                 .withLowPriority());
     }

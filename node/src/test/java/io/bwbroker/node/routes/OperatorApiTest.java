@@ -160,7 +160,7 @@ class OperatorApiTest extends ThreadingFixture {
         assertThat(listValues(changes, "actor")).containsExactly("operator", "operator");
         assertThat(changes.getFirst().at("/change/add_credential").fieldNames())
                 .toIterable()
-                .containsExactly("id", "customer");
+                .containsExactly("id", "customer", "role");
         assertThat(changes.getLast().at("/change/revoke_credential").asText()).isEqualTo(id);
     }
 

@@ -177,6 +177,10 @@ public final class ClusterInitializer {
                 .getOwnedLinks(domain.id())
                 .forEach(link -> config.addCapacitiesBuilder().setId(link.id()).setCapacityMbps(link.capacityMbps()));
         sites.forEach(site -> config.addCapacitiesBuilder().setId(site.id()).setCapacityMbps(site.capacityMbps()));
+        sites.stream()
+                .filter(site -> !site.customers().isEmpty())
+                .forEach(site ->
+                        config.addSiteCustomersBuilder().setSite(site.id()).addAllCustomers(site.customers()));
 
         writer.setEmulatedDelays(delays.computeNodeDelays(federation, membersByDomain, domain.id()));
         DomainDirectory domainDirectory = directory.getDomain(domain.id());

@@ -31,7 +31,12 @@ public record Federation(
         }
     }
 
-    public record Site(String id, String domain, long capacityMbps) {}
+    /** @param customers the only ones that may book there; empty for all */
+    public record Site(String id, String domain, long capacityMbps, List<String> customers) {
+        public Site(String id, String domain, long capacityMbps) {
+            this(id, domain, capacityMbps, List.of());
+        }
+    }
 
     public int getNodeCount() {
         return domains.stream().mapToInt(Domain::nodeCount).sum();

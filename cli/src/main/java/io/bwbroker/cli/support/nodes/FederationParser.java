@@ -145,9 +145,21 @@ public final class FederationParser {
     }
 
     private Federation.Site parseSite(JsonReader entry) {
-        entry.rejectUnknownFields(List.of("id", "domain", "capacity_mbps"));
+        entry.rejectUnknownFields(List.of("id", "domain", "capacity_mbps", "customers"));
         return new Federation.Site(
-                registerId(entry, linkEntries), parseDomainReference(entry.getField("domain")), parseCapacity(entry));
+                registerId(entry, linkEntries),
+                parseDomainReference(entry.getField("domain")),
+                parseCapacity(entry),
+                parseSiteCustomers(entry));
+    }
+
+    public static List<String> parseSiteCustomers(JsonReader site) {
+        JsonReader customers = site.getField("customers");
+        return !customers.isPresent()
+                ? List.of()
+                : customers.getElements().stream()
+                        .map(FederationParser::parseName)
+                        .toList();
     }
 
     public static long parseCapacity(JsonReader entry) {

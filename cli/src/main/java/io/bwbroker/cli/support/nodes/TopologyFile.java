@@ -54,12 +54,14 @@ public final class TopologyFile {
             }
         }
         ArrayNode sites = root.putArray("sites");
-        federation
-                .sites()
-                .forEach(site -> sites.addObject()
-                        .put("id", site.id())
-                        .put("domain", site.domain())
-                        .put("capacity_mbps", site.capacityMbps()));
+        for (Federation.Site site : federation.sites()) {
+            ObjectNode entry = sites.addObject()
+                    .put("id", site.id())
+                    .put("domain", site.domain())
+                    .put("capacity_mbps", site.capacityMbps());
+            site.customers()
+                    .forEach(customer -> entry.withArrayProperty("customers").add(customer));
+        }
         return root.toPrettyString() + "\n";
     }
 }
