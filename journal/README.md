@@ -64,6 +64,8 @@
 - [Old disks without a witness](decisions/old-disks.md)
 - [Long life: 2 million requests in one domain](decisions/long-life.md)
 - [Compact calendars](decisions/compact-calendars.md)
+- [Stored calendars, and a backup of any size](decisions/stored-calendars.md)
+- [A reserve on each disk](decisions/disk-reserve.md)
 
 ## Recovery
 
