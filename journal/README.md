@@ -103,6 +103,8 @@
 - [Optimized code on a shared machine](decisions/optimized-code.md)
 - [One copy of optimized code for 240 nodes](decisions/native-image.md)
 - [Huge pages for the image's code](decisions/huge-code-pages.md)
+- [Equal code addresses in all images](decisions/shared-addresses.md)
+- [The start of a burst, and the image's heap](decisions/burst-start.md)
 
 ## Interfaces
 
