@@ -37,3 +37,5 @@ A change still copies the list of descriptors on the state thread. In a warm JVM
 | --- | --- | --- | --- |
 | 600 | 1 ms | 1 ms | 6 to 8 ms |
 | 10,000 | 4 to 9 ms | 6 ms | 45 to 60 ms |
+
+So the worker builds the topology of a relayed change too.

@@ -40,7 +40,7 @@ public final class Limits {
     /** Of a configuration without the descriptors of other domains, and of each of those. */
     public static final int MAX_CONFIG_BYTES = 3 << 20;
 
-    /** Of all descriptors together. */
+    /** Of all descriptors together, after an import. The learned ones take at most two thirds of it. */
     public static final int MAX_DIRECTORY_BYTES = 64 << 20;
 
     private Limits() {}

@@ -86,6 +86,11 @@ public final class ConfigValidator {
             case PUT_DESCRIPTOR -> {
                 DomainDescriptor descriptor = change.getPutDescriptor();
                 validateDescriptor(descriptor);
+                checkRange(
+                        "directory size in bytes",
+                        changed.getDirectory().getSerializedSize(),
+                        0,
+                        Limits.MAX_DIRECTORY_BYTES);
                 checkCurrency(descriptor, own);
                 checkLinkIdsUnused(descriptor.getId(), listLinkIds(descriptor), config.getDirectory());
                 DescriptorSerials.checkNotOutdated(descriptor, config.getDirectory());
@@ -174,7 +179,6 @@ public final class ConfigValidator {
 
     private static void checkSize(String domainId, DomainConfig config) {
         checkRange("configuration size in bytes", computeRowBytes(domainId, config), 0, Limits.MAX_CONFIG_BYTES);
-        checkRange("directory size in bytes", config.getDirectory().getSerializedSize(), 0, Limits.MAX_DIRECTORY_BYTES);
     }
 
     private static int computeRowBytes(String domainId, DomainConfig config) {

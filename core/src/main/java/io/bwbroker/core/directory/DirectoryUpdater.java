@@ -8,6 +8,7 @@ import io.bwbroker.core.api.DescriptorSigner;
 import io.bwbroker.core.config.ConfigEditor;
 import io.bwbroker.core.config.DescriptorTable;
 import io.bwbroker.core.config.Directories;
+import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.signalling.BorderChannel;
 import io.bwbroker.core.signalling.FeatureLevels;
 import io.bwbroker.core.state.ConfigChanges;
@@ -44,7 +45,7 @@ public final class DirectoryUpdater {
     private static final int MAX_STEP_BYTES = 256 << 10;
     private static final int PAUSE_MS_PER_VERIFICATION = 2;
     private static final int APPENDED_BYTES_PER_PAUSE_MS = 1024;
-    /** A step reads every descriptor, and so does the first route search after a change. */
+    /** A step reads every descriptor. */
     private static final int DOMAINS_PER_PAUSE_MS = 10;
 
     /** A node reads its certificate files once a second. */
@@ -59,9 +60,14 @@ public final class DirectoryUpdater {
             boolean isAdmitting,
             long timeMs) {}
 
-    /** {@code closedIds} are the neighbours whose border loses its last link. */
+    /** {@code directory} follows from {@code change}. {@code closedIds} are the neighbours whose border loses its last link. */
     private record StepResult(
-            DirectoryMerge.Result merged, DirectoryChange change, Set<String> closedIds, String publicationProblem) {}
+            DirectoryMerge.Result merged,
+            DirectoryChange change,
+            Directory directory,
+            Topology topology,
+            Set<String> closedIds,
+            String publicationProblem) {}
 
     private final DomainState state;
     private final LeaderLog log;
@@ -192,17 +198,19 @@ public final class DirectoryUpdater {
         DirectoryMerge.Result merged = merge.finishMerge(MAX_LEARNED_BYTES);
         DirectoryChange.Builder change =
                 DirectoryChange.newBuilder().addAllRows(merged.rows()).addAllEvictedIds(merged.evictedIds());
-        Set<String> closedIds = merged.rows().isEmpty()
-                ? Set.of()
-                : ImmutableSet.copyOf(Sets.difference(
-                        neighbourIds,
-                        Directories.listNeighbours(
-                                step.domainId,
-                                step.table.withRows(merged.rows(), List.of()).createDirectory(own))));
         Publication publication =
                 step.isAdmitting ? step.publisher.createPublication(own, neighbourIds, step.table, step.timeMs) : null;
         String problem = publication == null ? "" : addOwnRow(publication, step.table, signer, change);
-        return new StepResult(merged, change.build(), closedIds, problem);
+        // A step without received changes needs no topology.
+        boolean hasChanges = !merged.rows().isEmpty() || !merged.evictedIds().isEmpty();
+        Directory directory = hasChanges
+                ? step.table.withRows(merged.rows(), merged.evictedIds()).createDirectory(own)
+                : Directory.getDefaultInstance();
+        Topology topology = new Topology(directory);
+        Set<String> closedIds = hasChanges
+                ? ImmutableSet.copyOf(Sets.difference(neighbourIds, topology.getNeighbours(step.domainId)))
+                : Set.of();
+        return new StepResult(merged, change.build(), directory, topology, closedIds, problem);
     }
 
     /** Returns why {@code publication} cannot be published, or the empty string. */
@@ -276,6 +284,7 @@ public final class DirectoryUpdater {
         log.append(LogRecord.newBuilder()
                 .setDirectoryChange(result.change.toBuilder()
                         .addAllFormerNeighbours(configChanges.listFormerNeighbours(result.closedIds))));
+        state.getConfig().adoptTopology(result.directory, result.topology);
         DescriptorTable table = state.getConfig().getDescriptors();
         log.runWhenAllDurable(() -> gossip.offerVersions(table, newVersionIds));
         if (!result.closedIds.isEmpty()) {

@@ -21,6 +21,7 @@ public final class ActiveConfig {
     private final Supplier<Router> router;
     private final Supplier<Set<String>> neighbourIds;
     private final Supplier<AdmissionControl> admission;
+    private @Nullable Topology adoptedTopology;
 
     ActiveConfig(String domainId, DomainConfig config, DescriptorTable descriptors, LinkTable links) {
         this(domainId, config, descriptors, links, null);
@@ -36,9 +37,8 @@ public final class ActiveConfig {
         this.config = config;
         this.descriptors = descriptors;
         this.links = links;
-        Directory directory = config.getDirectory();
         Supplier<Topology> graph =
-                sameDirectory == null ? Suppliers.memoize(() -> new Topology(directory)) : sameDirectory.topology;
+                sameDirectory == null ? Suppliers.memoize(this::createTopology) : sameDirectory.topology;
         this.topology = graph;
         this.neighbourIds = Suppliers.memoize(() -> Set.copyOf(graph.get().getNeighbours(domainId)));
         this.router = sameDirectory == null
@@ -55,6 +55,17 @@ public final class ActiveConfig {
                 newDescriptors,
                 links,
                 newConfig.getDirectory().equals(config.getDirectory()) ? this : null);
+    }
+
+    /** Uses {@code built}, which another thread has derived from {@code directory}, if that is the present directory. */
+    public void adoptTopology(Directory directory, Topology built) {
+        if (directory.equals(config.getDirectory())) {
+            adoptedTopology = built;
+        }
+    }
+
+    private Topology createTopology() {
+        return adoptedTopology != null ? adoptedTopology : new Topology(config.getDirectory());
     }
 
     public DomainConfig getMessage() {
