@@ -35,3 +35,16 @@ A leader that lags now counts a sync as slow only if it exceeds the lag.
 ## What is left
 
 [Pages](bounded-turns.md) have since shortened the turns. Without them, with 5% of a processor, a group of 256 members with the largest labels, whose entries have 1.4 and 2.9 MB, still got no answer within 8 s, and the leader's other calls waited for its turns.
+
+## How a silent leader is told from a slow one
+
+On Linux a lost machine is detected sooner, because the kernel of a process that is merely slow still acknowledges TCP data. A follower that misses a heartbeat sends
+a probe. It starts an election if no acknowledgement arrives within a fifth of `fetchTimeoutMs`, or within twice the connection's round-trip time if that is longer.
+With the defaults and a nearby leader, that is about 300 ms after the leader's last message.
+
+An election does not cure a lack of CPU or a slow shared disk. So these timeouts stretch up to eightfold while the nodes stall repeatedly,
+and a node that was paused reads its sockets before it suspects another. Each packet of a long message restarts them, and a gap of 100 ms within one stretches them, because traffic shapers send in bursts.
+
+A node that is busy is not silent. On Linux, while a turn of its state thread is overdue and the kernel shows that the thread computes or waits for a processor, a *watchdog* thread sends
+keep-alives in its place. It stops after 2 s of processor time or 10 s in all, so an endless loop still ends in an election. A blocked thread and a paused process send nothing.
+With `trimHeap`, a node also announces each full collection, which stretches the timeouts for a few seconds.

@@ -86,3 +86,7 @@ Two outages of 3,000 feeds took 11.6 and 11.5 ms for each reroute, or about four
 | Holding a backup at the same time as its primary | One of five rounds | A primary that takes another route would waste the backup's holds, and the two would race for their access link. |
 | Queueing a revision before it is planned; a queued one is planned twice | A sixth of the origin's time for a queued call | Only the plan shows whether it has members, and an invalid one would wait for its error. |
 | Labels by reference, for stop-5 | The size of a large group's entry | Rows, receipts, deposits and listings all read the labels from the reservation. |
+
+## Answers without a barrier
+
+For the answer to a group, a revision or the release of a feed, the call's own entry serves as the barrier of the read, unless a row in the answer has changed since.

@@ -91,3 +91,19 @@ The same machine and kickoff, in alternating runs, with 30 followers: one on eve
 
 Only a poll that had waited was delayed, so a follower of a busy feed polled without a pause. A fixed delay would also postpone a lone event.
 The nodes' CPU per setup now shows no increase (7.1 to 7.8 ms in both). The p99 is still 10 to 26 ms higher; the followers' own CPU was not separated from that.
+
+## Withdrawn outages in a release
+
+Each domain adds its outages to a `RELEASE`. It also ends those that it had withdrawn before that second, unless the release belongs to a replacement or a group, whose price limits have counted on their credit.
+
+## Signals after a recovery or a write-off
+
+After a [recovery](../../docs/carrier/recovery.md#what-no-neighbour-knows) the origin sends `VERIFY` for each outage until its owner
+answers `DISRUPTED`. A domain that writes off a hold sends an `ABORT` with the write-off until it gets `ABORTED`.
+A notice that must wait for a request's outcome gets a `NOTED` with `deferred`, so that its sender repeats it without taking the path for silent.
+
+The `RELEASE` of a termination without the origin only frees. The credits wait for the origin's `RELEASE`, which has the outages and the outcome. A write-off cannot wait, so the owner of an
+outage also sends a copy of each notice to the last domain.
+
+An attempt that a write-off has ended gets no further `COMMIT`. Its `INQUIRE` is answered with `ABORT`, its `RELEASE` aborts a hold, and a repeated `COMMIT` is answered with `DISRUPTED`.
+A domain keeps each release whose answer it has presumed, and the `ABORT` of each hold toward the neighbour, and sends them when that returns.

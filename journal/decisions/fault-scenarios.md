@@ -96,3 +96,20 @@ The runs were minutes apart under different outside load, so they do not rank th
 At `d488aee` we ran 35 scenarios on `medium`, two at a time on 10 CPUs of a shared machine. Two failed: holds remained for 10.6 s in `wiped-disk` and for 10.3 s in `rolled-back-disk`.
 Both audits were clean. Their p99 was 21 and 16 s, with 13,412 and 5,187 answers of 429, and domains without a fault held elections. In both, holds of the faulty node's domain
 were about 6 s old when that node became the leader. We did not establish the cause, and changed nothing.
+
+## The audit's special cases
+
+| Case | What the audit does |
+| --- | --- |
+| Past capacity | Nothing: it checks from now on, because no listing has a link's earlier capacities. |
+| Earlier terms, replacements and credits | It compares them only with what the customer was told. |
+| A hold that is older than 10 s | It warns, since an unreachable domain may excuse the age. The hold is a violation if it outlasts 10 s of the audit. |
+| A reservation that only a neighbour knows | It compares it with the total of the border's parallel links. |
+| A link or site that the directory lacks | It accepts that for a released or ended reservation, if its carrier's changes list the removal or a restore may have lost them. |
+| A domain that does not answer | It checks the others, apart from holds and pending requests, and exits with 2 unless it finds a violation. A carrier that all have removed, and that `cluster.json` lacks, is only skipped. |
+| A reservation of such an origin, or of a customer whose last token was revoked | Nobody can list it. Its charges must match each other along the path, and it is counted in `unlisted_count`. |
+| A refusal whose decision a restore has lost | It counts it in `lost_decision_count`, and exits with 1. A fault scenario tolerates it only outside the origin, for a request from the last 2 s before the loss. |
+
+## Auditing a replaced disk
+
+A node that has lost its disk is made the leader afterwards, so that the audit reads its state.

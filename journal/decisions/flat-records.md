@@ -81,3 +81,16 @@ bytes of a record when its entry becomes durable.
 
 - Skipping the first route search of a plain request also skipped the check of its destination. The search is now passed on instead.
 - The new reader treats an attempt with reordered fields as not canonical, which the old size comparison accepted. Stored ones still decode.
+
+## A setup in a transit domain
+
+1. `HOLD` arrives with the serialized attempt. The leader reads it in one pass into a `LocalAttempt`, checks its rules and calendars,
+   appends a hold record, and passes the same bytes on.
+2. `HELD` returns with the offers of the downstream domains. The leader checks their ranges in place, puts its own offer in front, and
+   passes them on once its hold record is durable. The thread that encodes this `Vote` computes its MAC, and seals the receipt for step 3.
+3. `COMMIT` arrives with the receipts of the upstream domains. The leader copies the offers and receipts into a commit record, adds its
+   own receipt, and passes the receipts on.
+4. `COMMITTED` returns, and is passed on once the commit record is durable.
+
+Each follower decodes the two records into a `LoggedHold` and a `LoggedCommit`, and applies them with the leader's code. No node builds a
+decision, an allocation or a charge. Those are derived from the two records [when somebody reads them](../../docs/internals/storage.md).

@@ -47,7 +47,27 @@ These changes were measured only together, and with the paged `COMMIT`s of trans
 | Up to 4,096 waiting records were kept in memory, and more caused another scan. | They are rows, which a sweep retries. |
 | A second scan verified every record again. | A record that the domain has, with no new release, is skipped before any cryptography. |
 
-docs/carrier/recovery.md has the results. Sending every `COMMIT` again takes much longer than the scan: an audit that began when 80,000 feeds were recovered took 41 s, because its listing
+[Measurements](#measurements) has the results. Sending every `COMMIT` again takes much longer than the scan: an audit that began when 80,000 feeds were recovered took 41 s, because its listing
 waits for them. Pages of 512 instead of 128 did not help: run side by side, the audits took 58 and 47 s. Adopting a reservation as confirmed would avoid that, but the next domain's commit does not prove the later ones.
 
 Our first run with a million feeds stopped booking at 348,714, which is one customer's share of the default `maxLiveReservations`.
+
+## Measurements
+
+`scripts/bench-recovery` restores a domain from a backup that precedes its feeds, and audits the clients' history afterwards. Without `--kickoff` it restores the origin of a
+chain of three domains. The times run from the restored domain's election until it serves. They are from 32 vCPUs that other work kept at a load average of 40 to 100, and every audit was clean.
+
+| Options | Feeds recovered | Time |
+| --- | --- | --- |
+| `--feeds 5000 --restores 50` | All 5,000, in each of the 50 restores | 0.5 to 1.3 s |
+| `--feeds 2000 --restores 3`, with or without `--history 100000` before the backup | 2,000 | 1.0 to 1.4 s, and 0.4 to 0.8 s of the neighbour's CPU |
+| `--restores 2` | 80,000 | 5.3 and 6.0 s; 11 to 13 s at a load average above 100 |
+| `--feeds 1000000 --failover` | 1,000,000, with the leader killed halfway and the default heap of 512 MiB | 86 s |
+| `--kickoff`: the busiest origin of the full federation | About 12,400 | 10 s |
+| `--kickoff`: the domain with the most charges | About 84,000 | 19 s |
+
+One customer can book a million feeds only with `BWBROKER_NODE_OPTS=-Dbwbroker.maxLiveReservations=4000000`. The audit, whose listing waits for the repeated
+`COMMIT`s, took 41 s after 80,000 feeds and 299 s after a million.
+
+With `--groups --feeds 53000 --restores 3` the origin is killed while 16 groups are undecided, at 1,000 setups/s. On 6 overloaded vCPUs their holds ended 4.6, 5.2 and 5.6 s after the
+election, and the recoveries took 41 to 50 s.

@@ -44,3 +44,12 @@ preloaded library that delayed the leader's synchronous writes.
 | 5% of its packets lost | 4.79, 3.61, 2.90 | 0.38, 0.26, 0.24 | 2.11, 2.58 |
 
 Loss takes longer to show at a low rate, because the leader must see four losses. With syncs of 50 ms or 5% loss on all three nodes there was no election.
+
+## Thresholds
+
+| The leader | The follower |
+| --- | --- |
+| Has heard nothing from a neighbour for 750 ms, or for 250 ms with a TCP retransmission timeout | Reaches more neighbours |
+| Needs 25 ms or more for a sync | Needs at most a fifth of that |
+| Needs 100 ms more than the distance explains to send its entries to a majority (Linux) | Sends to a majority three times as fast |
+| Loses 2% of its messages within the domain (Linux, three or more nodes) | Loses almost none |

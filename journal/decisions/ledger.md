@@ -98,3 +98,17 @@ docs/reference/performance.md has their other figures.
 - **The damage test first got a correct answer from the damaged node.** Loading the state had left the block in RocksDB's cache. Loading now bypasses the cache.
 - **Native images halted at the merger's first check**, because RocksDB returns its metadata in arrays whose types the image did not declare.
 - **A neighbour's bytes reach the index.** A first version threw on a malformed attempt, and a dishonest origin can repeat a sequence number. The second such commit gets a row.
+
+## Buckets and their summaries
+
+An index stores the entries of 512 consecutive numbers as one value, a *bucket*. The latest buckets stay in memory, so a leader knows without a read that an
+attempt is new. Each bucket of charges has a summary with its latest end time and hashes of each charge's reservation ID and neighbours. A scan for live allocations skips
+the buckets that have ended, a termination finds its reservation by the hashes, and a neighbour's [recovery](../../docs/internals/recovery.md#where-a-scan-starts) its border.
+
+The last block, the changed buckets and the addresses of the unresolved holds are written once for each batch, and before a snapshot is taken for a reader.
+
+## Merging the files
+
+Each flush writes its blocks to one small file, compressed with LZ4. Once the store has written no batch for
+10 s and four such files exist, a background thread merges them into files of 32 MiB or more. A store that is never idle starts to merge at 256 files.
+However many files a store has, it keeps about 32 of them open.

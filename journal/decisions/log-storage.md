@@ -41,3 +41,17 @@ alternating runs, 240 logs at 40 flushes/s for 4 s, p50 / p99 in ms:
 
 Not measured: the gain of recycling over zeroing, and of the background flush. The tail latency with 240 logs needs to be
 measured again on a quiet disk.
+
+## Byte layout
+
+Segments and `metadata` files are written in *frames*: one synchronous write of whole 4 KiB blocks. Each 512-byte sector of a frame has a CRC32C
+(4 bytes), the frame's ID (8), its own index (4), the frame's payload length (4) and payload, big-endian. A disk writes a sector atomically, so a torn
+write leaves only valid sectors, and a checksum mismatch always means damage.
+
+A log frame holds operations of a one-byte code, a four-byte length and a body: a Kafka record batch (1), a truncation (2) or a new start offset (3).
+The leader compresses entries from 4 KiB with LZ4. Frames go to unused blocks of preallocated segments, so no write touches durable data. A `metadata` file alternates between two slots of 16 KiB.
+Writes use `O_DSYNC`, and `O_DIRECT` where the file system has it.
+
+## Early checkpoints
+
+While every node is up to date, checkpoints come after an eighth of `checkpointIntervalBytes`, so that the log reuses its files instead of allocating more.

@@ -18,3 +18,18 @@ A third ran through the check for neighbours on `afa51d9`, which was deleted.
 ## Cost
 
 The handlers of calls have constructors with up to 15 parameters, which shows that `CustomerHandler` and `Rerouter` each have several jobs. Many members became public. No speed was measured for this change alone.
+
+## The packages
+
+| Package of `origin`, lowest first | Job |
+| --- | --- |
+| `flow` | Waiting calls, and their admission |
+| `routing` | The route search of one request, and the prices and full links that all share |
+| `feeds`, `requests` | Reading and writing feeds; validating a request and resolving it to a reservation |
+| `attempts`, `negotiation` | Open signals and deadlines; setups and quotes across routes |
+| `releases`, `transactions` | Driving a release, or a request or group, to its end, also after a failover |
+| `reroutes` | Outages and terminations at the origin |
+| `calls` | The customers' calls |
+| `rebuild` | Restoring the origin's rows in a recovery |
+
+`Origin` creates these components and passes each its dependencies. An object that exists once per request, such as a `Transaction`, shares those of its owner, `Transactions`.

@@ -101,3 +101,11 @@ The cost: after round trips of 10 s, a lost signal waits for up to four of its r
 
 The race of 400 on real processes (`chaos last-capacity`, three alternating runs) has a median round of 136 ms (135 to 137) against 124 ms (116 to 131) in the previous release. In three runs each on a busy machine,
 a path through a killed or stopped carrier was refused after 4.1 to 4.5 s in both. A replacement away from a killed one took 0.3 to 0.5 s in both, and from a stopped one 2.8 to 3.1 s against 1.6.
+
+## Rates of repetition
+
+| Repeated | Rate |
+| --- | --- |
+| A signal that a marker has overtaken | Once without a limit. Then 32 a second on each path, and two more for each that is answered. |
+| A signal whose markers have not returned for about 4 s | One a second toward each neighbour |
+| A marker | After half of its wait or the last round trip, between 0.3 and 4 s. After a quarter of a longer wait, or four round trips that stay above 10 s, up to 60 s. |

@@ -51,3 +51,15 @@ A neighbour of the previous release ignores the figures. Its first answer ends t
 | `CreditTest.originCreditsWhatCarriersKeepOfAWrittenOffGroup` | The origin bears what carriers keep of a 410 | `carriersReturnWhatTheyHaveKeptOfAWrittenOffGroup`: every domain's net amount is 0 |
 | The three cases of `DepositTest` with `writeOffDuringRelease` | A credit of 0 survives a restore | The presumed credit of a running feed does, which a second write-off would change |
 | The tiers' case in `WriteOffLedgerChecker`, before the return | Both sides agree on a crossed release | All agree on every release, after the return |
+
+## The statuses of a release
+
+| Status of a release | Meaning | Ends with |
+| --- | --- | --- |
+| `DEFERRED` | Freed by a termination or a replacement | The origin's `RELEASE`, or a write-off |
+| `PENDING` | Freed; the credit waits for the next domain | `RELEASED`, or a write-off |
+| `PRESUMED` | Credited with figures that the next domain has not stated | A `RELEASED` that acknowledges them |
+| `SETTLED` | Credited, and both sides agree | An adjustment, which makes it `PRESUMED` again |
+
+The `RELEASE` of a [presumed credit](../../docs/carrier/disruptions.md#presumed-credits-and-adjustments) has the figures of all later domains, and the presumer's index in the path. The receiver adopts them unless it has those of a lower index,
+answers at once, and passes them on itself. A domain that knows that the attempt was never confirmed presumes a full refund if the answer has less.

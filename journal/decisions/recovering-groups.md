@@ -95,3 +95,7 @@ A reroute that waits behind stalled holds still keeps its slot until the tick. R
 
 The write-off and the repeated `COMMIT` were a wrong lead. A primary and its backup return from different neighbours. If a later `extends` or `replaces` of the primary came first, the revision
 that had added the backup counted as superseded, and the feed had `backup: false` from the recovery on. Such a revision now still sets its own leg.
+
+## Records that wait for the deposits
+
+The records of replacements and impaired releases are stored and retried while they wait for the deposits. Those are imported once every neighbour has answered, or the operator resumes, since any position may list them as abandoned.

@@ -50,3 +50,17 @@ history, so it grows with that, not with the loss. Larger histories were not mea
 The CPU time of one setup across five domains in `LocalFederation` (ten brokers, no I/O; best of 12 rounds of 5,000, three
 alternating runs) was 126, 106 and 95 µs before, and 112, 121 and 131 µs after. The ranges overlap; the medians differ by 15 µs,
 or 1.5 µs a broker. The larger signals and rows were not measured.
+
+## The depth of a recovery
+
+Suppose that the neighbours A and B are both restored. Each domain reports a *depth*, the number of hops from which it has everything. That is one more than the least depth among its neighbours, and a domain that lacks nothing
+reports 64, the longest possible path. A scans B again whenever B has recovered more, and is finished when B reports 64.
+B also returns the records that it cannot apply yet, so a conflict in B hides nothing from A. Calls about such a reservation get 503 until B has applied it.
+
+## Inquiries and commits during a scan
+
+An origin that knows of no loss also asks the later domains before it aborts an unknown hold, during the first 3 s of a
+neighbour's inquiries, since the only evidence of a rollback may lie beyond that neighbour.
+
+A restored transit domain does not wait for its scan to forward a `COMMIT`. It asks its upstream neighbour for that one record.
+Before it commits a replacement whose hold is in its backup, it asks both neighbours of the replaced reservation for that record, which may show an earlier release.

@@ -73,3 +73,10 @@ clock above protects only the node that was paused, not the ones that wait for i
   followers' pre-votes missed each other for 10 s (1 of 1,500 seeds). The wait is now 50 ms unless the leader was heard.
 - A member without a leader refetches from a non-leader without any backoff. This was found by reading the source, and
   the answer is now delayed by 50 ms.
+
+## Where the node bypasses the library
+
+The jar of `kafka-raft` is unpatched, but
+`RaftClientFactory` uses reflection: it calls package-private members, and **overwrites the private field** `partitionState.nextOffset`
+to switch off the scan for voter changes. `RaftEngine` passes entries and acknowledgements of the current term straight to the library's leader and follower states, and `FetchStream` lets a response precede its fetch.
+Review these classes before you change the library's version.

@@ -72,3 +72,20 @@ One run each on 32 Intel cores with a faster disk, beside a few cores of other w
 | **5/3 delays** | 16.7 / 20.0 / 8.1; 16.3 / 19.4 / 8.3 | 8,300 |
 
 The p99 is the main goal, so the budget is 5/3 delays. The larger young generation may gain 1 ms, which is within the noise, and would cost up to 17 GiB.
+
+## The curve and the budget in use
+
+The delay follows the *processor load*: the share of the machine's processor time that other processes use. A leader reads it from
+Linux's `/proc`, four times a second, and sooner when a burst begins. The delay is interpolated between these values.
+
+| Load | Up to 15% | 22% | 55% | 80% | 100% |
+| --- | --- | --- | --- | --- | --- |
+| Longest delay of an entry | 0 | 9 ms | 10 ms | 32 ms | 40 ms |
+| Least time between two reads of the sockets | 0 | 0 | 0 | 2.2 ms | 3 ms |
+
+A setup's three rounds share one *budget*, of five thirds of the longest delay plus twice the domain's recent round. Its holds are due at 40% of the budget after its arrival, its commits at 80%, and its
+confirmation at the end. An entry leaves when its first record is due. In a kickoff on 32 cores the budget is about 18 ms.
+An overdue record leaves at once, and an origin whose clock is ahead costs the longest delay.
+
+From a load of about 66% every entry has the longest delay, and a leader reads its sockets less often, so that each wake-up handles more messages.
+That adds up to 180 ms to an answer.

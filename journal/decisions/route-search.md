@@ -66,3 +66,16 @@ were not measured separately.
   97 ms. An analysis of the expression could prove such limits on the length. A transit domain with 16 such refusals is tried last.
 - Signals are not signed end to end, so a transit domain can forge a refusal of a domain further downstream on that path. It
   affects only a request that the same domain could stall anyway.
+
+## What each answer excludes
+
+The origin excludes only the routes that an answer proves useless, which makes its [reasons](../../docs/reference/guarantees.md#reasons-of-refusals) exact.
+
+| Answer | The next route avoids |
+| --- | --- |
+| A link is full | That link, and its owner's other full links. An extension leaves its leg's path only if the refusal has `link_out`, for an outage or maintenance. |
+| A rule that does not depend on the route | That domain |
+| A rule on `upstream` or `downstream`, or the [hold quota](../../docs/reference/configuration.md#a-domains-terms) | Entering the domain from that neighbour, leaving it toward that neighbour, or the combination |
+| A rule on `domains` or `links` | Exactly that sequence of domains or links. A limit on their `size` also excludes every longer route through the domain. If the rule only compares link IDs with literals, the refusal also covers up to 256 parallel links that compare alike. |
+| The total price is too high | Every route whose known prices exceed the limit |
+| `UNREACHABLE`: a session has been down for 300 ms and two round trips, or a domain is [suspended](../../docs/carrier/recovery.md) | That border. If no other route remains, the origin tries it again until the deadline. |

@@ -114,3 +114,7 @@ All on 6 shared cores at the lowest priority.
 
 The review found no other hole in revocation, the contention queue, single-domain paths, split entries or waiting callers.
 The audit accepts charges of a pending reservation, and reconciliation relies only on "hold or charge", which still holds.
+
+## Runs with a dead carrier
+
+A run with a dead carrier checks the survivors' ledgers, retries, events and replicas, and that a request without progress is refused within 8 s. The carrier then returns, and must free and credit what it has missed.

@@ -60,3 +60,8 @@ Verifying and restoring loaded the calendars, so they needed a node's heap. They
 The first backup of the 5 million ran at 7 MB/s. The guess was the command's JSON parser, but five of six stack samples of the node were in `WriteBuffer.collectChanges`: each chunk of 64 KiB sorted the snapshot's megabyte of buffered changes again. A snapshot now sorts them once, which a resync shares.
 
 With `-Xmx128m`, `carrier backup` then wrote and verified 4,735 MiB in 555 s, and `carrier restore` filled three nodes in 365 s, at a load average of 90 to 300. The restored calendars had the same count and peaks.
+
+## The rows of the load index
+
+Each commit or release adds its changes of load to a list. A full list is sorted, summed, and stored with one row for every
+12 days that it touches, and a start reads only the rows ahead.

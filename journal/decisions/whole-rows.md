@@ -22,3 +22,8 @@ The steps of the second line were not measured one by one. The five deposits hav
 - The highest deposit ID as the latest row. A recovering domain can deposit the row of its backup, so `changed_ms` decides first.
 
 A node derives the deposits of a log entry of format version 4 by the old rules, because its leader has sent those chunks.
+
+## The content of a deposit
+
+Every replica derives one deposit from a log entry: the last value of each row that the entry writes and that no receipt would return, whole. The leader compresses it with DEFLATE and seals it.
+A restore keeps every field, except the progress that it repeats (`DepositedRows`). A protected feed that is extended and released deposits less than 2 KB.

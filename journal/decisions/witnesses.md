@@ -59,3 +59,8 @@ returns, commits and leaves, and the disks are rolled back. The witness and the 
 
 **An inherited attempt beside a dead witness.** `bugs/recovery/recovery-26-waiting-origin-commits.md` proves that its hold must wait, or a refusal may be contradicted. It now waits, but only if the origin has fewer than three witnesses, or two of them are down,
 and one died less than 3 s before all its nodes stopped, or since.
+
+## Chunks and gaps
+
+Up to 8 batches of deposits are in flight to each witness. A witness reports the signed ID of the last chunk that it has dropped, and a recovery has a gap exactly if it lacks such a chunk. A new witness starts after the chunks that all others have dropped.
+A recovery can return a deposit after a later one was sent, so a domain that has lost data also sends its witnesses the chunks that they lack below their last one.

@@ -43,3 +43,9 @@ The origin's own share still follows the origin's clocks: no other party's time 
 
 The first test of the horizon's return booked once a minute for 66 simulated hours, and took 428 s in the model's quadratic
 capacity check. It now sets `horizonIntervalMs` to an hour.
+
+## The late release of a replaced reservation
+
+A domain that dates a release later than its origin did still credits the bandwidth and time that a replacement has charged since its arrival. It must have committed that replacement, or its downstream
+neighbour must attest in `RELEASED` that a later domain has. If the replacement passes no later domain, nobody can attest it. The domain then accepts the claim as it accepts that of an outage, and
+[`reconcile`](../../docs/carrier/reconciliation.md#findings) reports it.
