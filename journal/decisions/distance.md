@@ -90,3 +90,14 @@ No run had a refusal, an election or a violation. 1,500 releases/s had a p99 of 
 
 - A sweep keeps 384 signals in flight, so the notices of an outage cross 150 ms at no more than 1,280/s.
 - A domain chooses its witnesses without regard to distance. Its operator can pin near ones.
+
+## The target of a window
+
+A window starts at its maximum, [`shedThreshold`](../../docs/reference/configuration.md#node-settings), and returns to it when it is idle. An answer that arrives within the *target* grows it, and a later one shrinks it. The target is
+the route's *distance*, which is its round trip in the network, plus twice the rest of its least round trip, plus [`targetDelayMs`](../../docs/reference/configuration.md#node-settings). It also grows with the origin's
+[pacing](../../docs/internals/replication.md#pacing) delay, for a release once more for each domain. If a path stops answering, a customer with several requests under way there starts no further ones.
+
+Requests in the network load no domain, so a window also admits the path's rate times its distance. The leaders measure their borders, and a [marker](../../docs/internals/protocol.md#lost-signals) adds them up.
+
+To measure the least round trip under lasting load, all origins pause their long queues at the same moment every few seconds.
+The [probes](../../docs/internals/protocol.md#contention) of a race have a window of their own.

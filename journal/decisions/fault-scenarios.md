@@ -113,3 +113,13 @@ were about 6 s old when that node became the leader. We did not establish the ca
 ## Auditing a replaced disk
 
 A node that has lost its disk is made the leader afterwards, so that the audit reads its state.
+
+## The audit's checks
+
+| Promise | Check |
+| --- | --- |
+| Capacity | At every instant, the allocations, the holds and all that any origin or history shows as confirmed fit each link's capacity. A replacement counts once with what it replaces. |
+| Durability | Each domain of a confirmed path has its admit decision and its allocation. |
+| Holds | Every hold and every pending request is resolved within 10 s, and no allocation is orphaned. |
+| Charges | Each such domain has one charge with the document's amounts, and one credit per release. There are no others. The charge equals the price that the domain's terms give. |
+| Idempotence | Every final answer in the history equals the origin's record, and no read is stale. |

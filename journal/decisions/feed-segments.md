@@ -41,3 +41,8 @@ segment its ID stands for. `FeedTerms` decides which calls set the feed's labels
 `FeedIntentModel` computes the interval, the bandwidth and the segments of both legs from the calls alone. `FeedIntentModelTest` compares them, and the booked time, after each call, race, termination, reroute and failover, and passed 4,000 seeds.
 [Its replacements of other times](../bugs/feed/feed-overlapping-parts.md) found further bugs.
 `FeedIntentTest`, `NamedPartTest` and `SyncIT` have the cases of the table.
+
+## Extra time that earlier releases did not record
+
+Earlier releases did not record all extra time. A call that names such an extension gets 400 and changes nothing, so shorten the feed with a revision. That concerns all but the last 32 extensions that
+one move has merged, and those that a release of format version 3 has moved, unless the move has stretched the last extension, or is the feed's last change and has kept its duration.

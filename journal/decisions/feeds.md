@@ -123,3 +123,8 @@ repeated signal, or a second since the commit. The first version let its mutatio
 two places: after a failover a retry got 201 without waiting for the release, and the origin took its own slow log for a silent path. In `acceptance/` a path
 counts as unreachable from a fault until it has confirmed a later request. On an overloaded machine every slow call starts that period again, so the check is
 then no stricter than before.
+
+## A gap beside a leg that changes its route
+
+If the other leg changes its route during a gap that a revision closes, one reservation must avoid all those routes. The origin quotes that first. If it is refused for
+another reason than `price`, or takes over 700 ms, the origin buys one reservation for each route of the other leg instead, each with its setup fees.

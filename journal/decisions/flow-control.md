@@ -71,3 +71,12 @@ origin's leader killed, and 807 and 895 ms with it paused. `leader-kill` had a s
 At a flooded origin with the flags of `cluster up`, garbage collection took 37% of a core: queued calls outlive the 12 MiB young generation, and a full
 collection of 230 ms followed every 12 s. The second customer's goal of 250 ms needs priority inside the domains, or a smaller target.
 The periodic check now visits only operations older than 300 ms, and a plain setup allocates two closures fewer (f262053); neither was measured by itself.
+
+## Forwarded calls
+
+A follower forwards the calls of each customer, and those of the operators, over a connection of their own. Beyond 32 such callers at once, or if the leader accepts no further connection, they share the least busy ones.
+
+## The queue in a lasting flood
+
+Once the origin has been shedding for 4.5 s, it keeps only
+a few windows of work: a long queue absorbs a burst, but in a lasting flood it only costs memory.

@@ -52,3 +52,14 @@ cost is a dependency on that representation, which is also RocksDB's log format;
 
 A hot domain on its own machines, which has cores to spare for the writer, lost 7 to 12% over the commits that include this change
 (separate-machines.md). Its leader had indexed every serialized row; it now indexes only the table that it looks up. That was not measured again.
+
+## Running a component's benchmark
+
+This runs a test class `*Benchmark` with a node's flags:
+
+```sh
+mvn -q -pl raft -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
+java -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:+UseCompactObjectHeaders -XX:ActiveProcessorCount=2 -Xmn12m -Xmx512m \
+  -cp "core/target/classes:raft/target/classes:raft/target/test-classes:$(cat raft/target/classpath)" \
+  io.bwbroker.raft.storage.StoreBenchmark 2000000
+```

@@ -103,7 +103,7 @@ docs/reference/performance.md has their other figures.
 
 An index stores the entries of 512 consecutive numbers as one value, a *bucket*. The latest buckets stay in memory, so a leader knows without a read that an
 attempt is new. Each bucket of charges has a summary with its latest end time and hashes of each charge's reservation ID and neighbours. A scan for live allocations skips
-the buckets that have ended, a termination finds its reservation by the hashes, and a neighbour's [recovery](../../docs/internals/recovery.md#where-a-scan-starts) its border.
+the buckets that have ended, a termination finds its reservation by the hashes, and a neighbour's [recovery](scan-start.md) its border.
 
 The last block, the changed buckets and the addresses of the unresolved holds are written once for each batch, and before a snapshot is taken for a reader.
 

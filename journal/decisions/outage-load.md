@@ -69,3 +69,8 @@ After a failover, the stored terminations cost at most 364 ms. A returning origi
 - `reconcile` counted it as in flight for 10 minutes, and so agreed with a neighbour that had returned. `write-off` gave up at its first 503 (`adae1e9`).
 - An origin that had decided on a written-off hold repeated `COMMIT` for good, with its capacity booked and its charge uncredited. After a restart, its customer's listing would have waited for that commit. The write-off now
   sends a notice for holds too, and answers the `RELEASE` from the tombstone (`f684328`).
+
+## The passes of the reroutes
+
+An origin reroutes 64 feeds at a time, which take turns with the customers in its [queue](../../docs/carrier/overload.md#the-queue). Within one pass it skips a feed if a refusal shows that its reroute must fail
+too, or while a like reroute waits for unresolved holds. It tries every feed in at least one of 32 passes. After a very large outage, passes take longer than 2 seconds, and the `refused` events of such feeds come in later passes.

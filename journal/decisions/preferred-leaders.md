@@ -35,3 +35,7 @@ Now a node answers 503 once it has heard from neither a leader nor a majority, a
 
 The first later run still had 1.1 s for a former leader, and the last two had `maxEntryIntervalMs=9`. In the last, the new leaders were elected 0.6 s after the cut, and the 503 came after 0.9 s.
 The repeated calls then took up to 1 s on the saturated machine, where the slowest request without a fault took 0.9 s. No run had a refusal.
+
+## The wait before a handover
+
+A preferred follower must have been no worse than the leader for 1 s. That period doubles, up to 64 s, whenever the node loses the role. After a term of 64 s it is 2 s.

@@ -21,3 +21,12 @@ These exemptions apply only to a record with a restore or a write-off. Each foll
 - dead-19: a domain beyond the dead carrier may have credited a release that was sent before the death as an ordinary one.
 
 **Not covered.** All reservations lie in the future, under default refund terms. The dead carrier is no origin, and no operator calls it.
+
+## The tests of each promise
+
+| Promise | Directed tests | [Fault scenarios](../../docs/internals/testing.md#fault-scenarios) |
+| --- | --- | --- |
+| 1 | `CalendarTest`, `ContentionTest` | `last-capacity` |
+| 2 | `SafetyRuleTest`, `LostDiskTest` | `kill-all`, `*-disk*` |
+| 3 | `SafetyRuleTest` | `leaked-holds`, `neighbour-*`, `transit-down` |
+| 4, 5 | `SafetyRuleTest`, `RecoveryRuleTest` | `charge-drift`, `deposed-leader` |

@@ -99,3 +99,8 @@ that had added the backup counted as superseded, and the feed had `backup: false
 ## Records that wait for the deposits
 
 The records of replacements and impaired releases are stored and retried while they wait for the deposits. Those are imported once every neighbour has answered, or the operator resumes, since any position may list them as abandoned.
+
+## Outages after a recovery
+
+A recovered origin tells all domains that it has recovered, and the owners of the links repeat their notices, including those of ended outages. After any recovery each origin also asks the owners about the outages that
+impair its reservations. An outage that its owner does not have ends at that moment.

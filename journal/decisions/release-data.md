@@ -13,3 +13,10 @@ ages: a start lies at most two years ahead, a node certificate lasts two years a
 Commands and TLS use the real clock, for which all stored reservations had ended on the day the test was written, so time
 changes nothing for them either. The CAs are valid until 9999, and the test renews the node certificates. One consequence:
 `audit` does not require the allocations, so the test compares those listings itself.
+
+## Feeds from earlier formats
+
+Format versions 1 and 2 have no [feeds](../../docs/customer/feeds.md). The first upgraded leader builds each by applying its confirmations and releases again, in the order in which they happened, and so does a
+recovery that returns such reservations. This also repairs a feed that `adc90eb` has built wrongly, unless its customer has since replaced a reservation, or revised more than its labels and limits.
+After a recovery, such a release counts as the last call of its second.
+A feed of format version 3 or 4 gets its [segments](../../docs/customer/feeds.md#segments) whenever it is read, from its interval and reservations, and stores them with its next change.

@@ -12,3 +12,8 @@ Commit `2760e3a`.
 
 Extensions and backups do not move with a replacement, because each may be refused by itself. The answer names them in `left_behind`, and a group moves
 them together.
+
+## The proof of a replacement
+
+A replacement names the old attempt, and proves its right to each old domain with a MAC whose key is that domain's old offer. Only the domains upstream know
+that key, and they could release the old reservation anyway.

@@ -27,3 +27,10 @@ A scan reads the summaries since the anchor, and decodes only the matches. A rel
 | With anchors | 0 | 1.3, 1.4, 1.2 | 0.81, 0.48, 0.37 |
 
 **Left.** A border without a commit in the backup has no anchor, and a quiet one has an old anchor. The neighbour then reads one summary for each 512 of its charges since.
+
+## The anchor, and when it does not help
+
+The request of a scan names the backup's last deposit, and an *anchor*: an attempt of that border whose hold precedes everything that the backup lacks. The neighbour returns what it has committed or released since that hold,
+so no clock is involved. After a rollback the state at the restart takes the place of the backup.
+
+The neighbour returns the border's whole history if it has lost the anchor or wrote it under the previous release, or if the domain notices its rollback only after it has served again.

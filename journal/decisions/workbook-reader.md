@@ -21,3 +21,16 @@ Either guess can book the wrong day. It is therefore an error, unless an earlier
 
 Libraries that write workbooks set `fullCalcOnLoad`. Rejecting only a result of 0 under that flag would accept the stale results of an edited template, so every
 formula under it is an error. Evaluating formulas needs a spreadsheet engine. So does conditional formatting, whose strikethrough stays unnoticed.
+
+## Cells that are errors
+
+Where the screen and the stored value can mean different things, `book` stops:
+
+| Cell | Remedy |
+| --- | --- |
+| Text that is struck through, wholly or in part | Delete the text or the row, or remove the strikethrough. |
+| Conditional formatting that strikes text through, or may | As above. `book` evaluates comparisons of a cell with a constant, `SEARCH`, `AND` and `OR`. Remove any other such rule, or save the sheet as CSV. |
+| A format that divides by 1,000 without naming a unit, or that hides a duration's days or hours | Change the format, for a duration to `[h]:mm`. |
+| A formula without a calculated result, as scripts and libraries write them | Recalculate the workbook in a spreadsheet program, and save it. |
+| A time whose format hides a date other than the row's | Type the time again. |
+| A start that shows `00:30` but stores 24:30, as a sum of times does | Type it again with the right date, or format it as `[h]:mm`. It is accepted as the next day if an earlier row has that same date and time. |
