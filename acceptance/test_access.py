@@ -2,6 +2,7 @@
 
 import re
 import time
+from pathlib import Path
 
 from acceptance.case import ClusterTestCase, create_request_id
 from acceptance.cluster import run_command
@@ -89,6 +90,10 @@ class TokenRoleTest(AccessTestCase):
             ({"expires_at": format_time(expiry_s)}, 201),
         ):
             self.assert_status(self.origin.send_request("POST", "/v1/domain/tokens", token, fields), expected_status)
+
+        authorities = {"ca_certificates": [Path(self.origin.ca_file).read_text()]}
+        response = self.origin.send_request("PUT", "/v1/domain/ca-certificates", token, authorities)
+        self.assertIn("token that expires", self.assert_status(response, 400)["detail"])
 
         other = self.domains["b"]
         for fields in ({"role": "viewer"}, {"role": "backup"}, {"expires_at": format_time(expiry_s)}):

@@ -40,6 +40,7 @@ def list_origin_events(events, origin_id):
 class GatewayTestCase(ClusterTestCase):
     topology = create_topology(1, 10**6)
     default_sites = ("site-a", "site-t")
+    _port_indexes = itertools.count(1)
 
     @classmethod
     def setUpClass(cls):
@@ -67,7 +68,7 @@ class GatewayTestCase(ClusterTestCase):
         return self.assert_answer(201, "PUT", f"reservations/{request_id or create_request_id()}", body)["request_id"]
 
     def start_gateway_without_files(self, *silent_ids):
-        gateway = Gateway(self.cluster, 1, create_request_id())
+        gateway = Gateway(self.cluster, next(self._port_indexes), create_request_id())
         self.addCleanup(gateway.kill_process)
         gateway.wait_for_origins(*silent_ids)
         return gateway
@@ -135,6 +136,13 @@ class RoutingTest(GatewayTestCase):
             new = self.assert_answer(201, "PUT", f"reservations/{create_request_id()}", body, gateway)
             retried = self.assert_answer(201, "PUT", f"reservations/{request_id}", body, gateway)
             self.assertEqual([document["hops"][0]["domain"] for document in (new, retried)], ["b", "a"])
+
+        with pause_nodes(self.cluster.list_nodes("a")):
+            gateway = self.start_gateway_without_files("a")
+            self.assert_problem(
+                gateway.client.send_once("PUT", f"/v1/reservations/{request_id}", gateway.token, body), 503
+            )
+        self.assert_status(self.domains["b"].call_until_final("GET", request_id), 404)
 
     def test_id_of_two_origins_needs_the_header_also_while_one_is_silent(self):
         request_id = create_request_id()
@@ -217,6 +225,13 @@ class RoutingTest(GatewayTestCase):
         self.assert_status(client.send_request("POST", "/api/session", key), 401)
         context = self.assert_status(client.send_request("POST", "/api/context", session_token, {}), 200)
         self.assertEqual((context["origins"], context["operator_domains"]), (["a", "b", "t"], []))
+
+        self.gateway.token_file.write_text(f"{self.gateway.token}\nleaver")
+        wait_until("the token is valid", lambda: client.send_request("GET", "/v1/directory", "leaver").status == 200)
+        self.gateway.token_file.write_text(self.gateway.token)
+        wait_until(
+            "the session ends", lambda: client.send_request("POST", "/api/context", session_token, {}).status == 401
+        )
 
 
 class MergingTest(GatewayTestCase):

@@ -23,6 +23,7 @@ final class CustomerDirectories {
             String caFile,
             @Nullable String operatorToken,
             Map<String, String> customerTokens,
+            @Nullable List<String> sites,
             List<Address> nodes) {}
 
     record Address(String id, String url) {}
@@ -67,8 +68,8 @@ final class CustomerDirectories {
                 .map(node -> new Address(node.id(), node.url()))
                 .toList();
         return customer == null
-                ? new Origin(domain.id(), caFileName, token, Map.of(), addresses)
-                : new Origin(domain.id(), caFileName, null, Map.of(customer, token), addresses);
+                ? new Origin(domain.id(), caFileName, token, Map.of(), domain.sites(), addresses)
+                : new Origin(domain.id(), caFileName, null, Map.of(customer, token), domain.sites(), addresses);
     }
 
     private static void writeManifest(Path directory, List<Origin> origins) throws IOException {

@@ -69,6 +69,11 @@ public final class ConsoleHandler implements AutoCloseable {
         return "/#key=" + sessions.getSignInKey();
     }
 
+    /** Signs every browser out, and replaces the sign-in key. */
+    public void endSessions() {
+        sessions.endAll();
+    }
+
     /** Fetches the directory now rather than for the first page, so that a failure is the caller's. */
     void connect() {
         ConsoleApi _ = api.get();

@@ -29,6 +29,11 @@ final class Sessions {
         return Optional.of(token);
     }
 
+    synchronized void endAll() {
+        tokenHashes.clear();
+        signInKey = TokenGenerator.generateToken();
+    }
+
     synchronized boolean isValidToken(String token) {
         return tokenHashes.contains(Tokens.hashToken(token));
     }

@@ -31,13 +31,15 @@ final class CallRouter {
     private static final Set<Integer> RECORDED_STATUSES = Set.of(201, 202, 409, 410);
     private static final int MAX_CLAIM_COUNT = 100_000;
 
+    private record Claim(Origin origin, Optional<String> source) {}
+
     private final Origins origins;
     private final FederationClient federation;
     private final Map<String, String> listedOriginIdsBySite = new HashMap<>();
     /** By request ID, the origins of the purchases that were sent, but are neither recorded nor rejected yet. */
-    private final ConcurrentMap<String, Origin> claims = CacheBuilder.newBuilder()
+    private final ConcurrentMap<String, Claim> claims = CacheBuilder.newBuilder()
             .maximumSize(MAX_CLAIM_COUNT)
-            .<String, Origin>build()
+            .<String, Claim>build()
             .asMap();
 
     CallRouter(Origins origins, FederationClient federation, ClusterManifest manifest) {
@@ -106,12 +108,30 @@ final class CallRouter {
         if (selected.isPresent()) {
             return sendAndIndex(selected.get(), call, newIds);
         }
+        Optional<String> source = listTexts(members, "source").stream().findFirst();
         Set<Origin> owners = new LinkedHashSet<>();
         newIds.forEach(id -> owners.addAll(listIndexedOrigins(id)));
+        if (owners.isEmpty()
+                && !newIds.isEmpty()
+                && source.isPresent()
+                && !listedOriginIdsBySite.containsKey(source.get())) {
+            // The site may have moved. A group is recorded whole, so one of its IDs suffices.
+            List<Origin> unindexed = origins.listAll().stream()
+                    .filter(origin -> !origin.isIndexed())
+                    .toList();
+            addSilentOwners(askOrigins(unindexed, newIds.getFirst(), owners), newIds.getFirst(), owners);
+        }
         if (owners.size() == 1) {
             return sendToOwner(owners.iterator().next(), call, newIds);
         }
-        Optional<String> source = listTexts(members, "source").stream().findFirst();
+        Claim claim = newIds.isEmpty() ? null : claims.get(newIds.getFirst());
+        if (claim != null
+                && source.isPresent()
+                && claim.source.equals(source)
+                && !claim.origin.getId().equals(listedOriginIdsBySite.get(source.get()))) {
+            // The earlier attempt has gone to the new domain of a site that has moved.
+            return sendAndIndex(claim.origin, call, newIds);
+        }
         Optional<Origin> target = source.isPresent()
                 ? findOriginOfSite(source.get())
                 : listTexts(members, "extends", "replaces", "feed_id", "diverse_from").stream()
@@ -124,12 +144,12 @@ final class CallRouter {
         if (!owners.isEmpty() && !owners.contains(target.get())) {
             throw createAmbiguity(String.join(", ", newIds), owners);
         }
-        Answer answer = claimAndSend(target.get(), call, newIds);
+        Answer answer = claimAndSend(new Claim(target.get(), source), call, newIds);
         if (answer.status() == 421 && source.isPresent()) {
             // The site has moved, and its former domain has no record of these IDs.
             federation.refreshDirectory();
             Origin successor = origins.getOrigin(federation.findOrigin(source.get()));
-            return successor.equals(target.get()) ? answer : claimAndSend(successor, call, newIds);
+            return successor.equals(target.get()) ? answer : claimAndSend(new Claim(successor, source), call, newIds);
         }
         return answer;
     }
@@ -150,17 +170,18 @@ final class CallRouter {
                 : answer;
     }
 
-    private Answer claimAndSend(Origin origin, Call call, List<String> newIds) {
+    private Answer claimAndSend(Claim claim, Call call, List<String> newIds) {
         synchronized (claims) {
             for (String id : newIds) {
-                Origin claimant = claims.get(id);
-                if (claimant != null && !claimant.equals(origin)) {
-                    throw new Rejection(503, "a call with the request ID " + id + " is open at " + claimant.getId());
+                Claim other = claims.get(id);
+                if (other != null && !other.origin.equals(claim.origin)) {
+                    throw new Rejection(
+                            503, "a call with the request ID " + id + " is open at " + other.origin.getId());
                 }
             }
-            newIds.forEach(id -> claims.put(id, origin));
+            newIds.forEach(id -> claims.put(id, claim));
         }
-        return sendAndIndex(origin, call, newIds);
+        return sendAndIndex(claim.origin, call, newIds);
     }
 
     /** A call without an answer keeps its claims, since the origin may have recorded it. */
@@ -171,7 +192,7 @@ final class CallRouter {
                 origin.addRequest(id);
             }
             if (answer.status() != 429) {
-                claims.remove(id, origin);
+                claims.computeIfPresent(id, (_, claim) -> claim.origin.equals(origin) ? null : claim);
             }
         }
         return answer;
@@ -201,21 +222,34 @@ final class CallRouter {
         List<Origin> unknowns = origins.listAll().stream()
                 .filter(origin -> owners.isEmpty() || !(origin.isIndexed() || owners.contains(origin)))
                 .toList();
+        Set<String> missingIds = askOrigins(unknowns, requestId, owners);
+        if (owners.size() == 1) {
+            addSilentOwners(missingIds, requestId, owners);
+        }
+        return selectOnly(owners, missingIds, requestId);
+    }
+
+    /** Adds those of {@code targets} that have {@code requestId} to {@code owners}. Returns the IDs of those that do not answer. */
+    private Set<String> askOrigins(List<Origin> targets, String requestId, Set<Origin> owners) {
+        if (!ID.matcher(requestId).matches()) {
+            return Set.of();
+        }
         Results<Answer> results =
-                origins.callEach(unknowns, origin -> requireFinal(origin.sendGet("/v1/reservations/" + requestId)));
+                origins.callEach(targets, origin -> requireFinal(origin.sendGet("/v1/reservations/" + requestId)));
         results.values().forEach((origin, answer) -> {
             if (answer.status() == 200 || answer.status() == 410) {
                 origin.addRequest(requestId);
                 owners.add(origin);
             }
         });
-        if (owners.size() == 1) {
-            results.missingIds().stream()
-                    .map(origins::getOrigin)
-                    .filter(silent -> !silent.isIndexed() && isCarriedForSilentOrigin(silent, requestId))
-                    .forEach(owners::add);
-        }
-        return selectOnly(owners, results.missingIds(), requestId);
+        return results.missingIds();
+    }
+
+    private void addSilentOwners(Set<String> silentIds, String requestId, Set<Origin> owners) {
+        silentIds.stream()
+                .map(origins::getOrigin)
+                .filter(silent -> !silent.isIndexed() && isCarriedForSilentOrigin(silent, requestId))
+                .forEach(owners::add);
     }
 
     /** The other domains know every request of {@code silent} that has crossed them. */

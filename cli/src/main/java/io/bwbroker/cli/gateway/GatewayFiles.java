@@ -60,9 +60,9 @@ final class GatewayFiles {
         return authority;
     }
 
-    /** Hashes are compared, which leaks nothing through timing. */
-    boolean isValidToken(String token) {
-        return tokenHashes.get().contains(Tokens.hashToken(token));
+    /** Returns the same instance for up to a second. Hashes are compared, which leaks nothing through timing. */
+    Set<String> getTokenHashes() {
+        return tokenHashes.get();
     }
 
     /** Takes the lock if it is free. It lasts until the process ends. */

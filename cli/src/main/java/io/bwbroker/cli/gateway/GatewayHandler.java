@@ -5,6 +5,7 @@ import io.bwbroker.cli.console.ConsoleHandler;
 import io.bwbroker.cli.gateway.Answer.Rejection;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.OutcomeUnknownException;
+import io.bwbroker.core.model.names.Tokens;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -12,7 +13,9 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Content;
@@ -38,6 +41,7 @@ final class GatewayHandler extends Handler.Abstract.NonBlocking {
     private final GatewayFiles files;
     private final ApiRoutes routes;
     private final ConsoleHandler console;
+    private final AtomicReference<Set<String>> lastTokenHashes = new AtomicReference<>(Set.of());
     private final Semaphore openCalls = new Semaphore(MAX_OPEN_CALL_COUNT);
     private final Supplier<Answer> openApiDocument = Suppliers.memoize(OpenApiDocument::createAnswer);
 
@@ -68,6 +72,7 @@ final class GatewayHandler extends Handler.Abstract.NonBlocking {
     private Answer answerRequest(Request request) throws IOException, InterruptedException {
         String path = request.getHttpURI().getDecodedPath();
         String authorization = Objects.requireNonNullElse(request.getHeaders().get(HttpHeader.AUTHORIZATION), "");
+        Set<String> tokenHashes = refreshTokenHashes();
         if (!path.startsWith("/v1/")) {
             var page = console.handleRequest(
                     request.getMethod(), path, authorization, Content.Source.asInputStream(request));
@@ -80,8 +85,8 @@ final class GatewayHandler extends Handler.Abstract.NonBlocking {
             return openApiDocument.get();
         }
         if (!authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
-                || !files.isValidToken(
-                        authorization.substring(BEARER_PREFIX.length()).strip())) {
+                || !tokenHashes.contains(Tokens.hashToken(
+                        authorization.substring(BEARER_PREFIX.length()).strip()))) {
             return Answer.createProblem(401, "the call needs a bearer token from the gateway's token file");
         }
         try {
@@ -96,6 +101,15 @@ final class GatewayHandler extends Handler.Abstract.NonBlocking {
                     .error("Cannot answer {} {}", request.getMethod(), path, failure);
             return Answer.createProblem(503, "the gateway cannot use its directory; see its log");
         }
+    }
+
+    /** The holder of a removed token may have signed a browser in. */
+    private Set<String> refreshTokenHashes() {
+        Set<String> current = files.getTokenHashes();
+        if (!current.containsAll(lastTokenHashes.getAndSet(current))) {
+            console.endSessions();
+        }
+        return current;
     }
 
     private Answer answerCall(Call call) throws InterruptedException {

@@ -3,6 +3,8 @@ package io.bwbroker.cli.gateway;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.bwbroker.cli.gateway.Answer.Rejection;
 import io.bwbroker.cli.gateway.SubscriptionStore.Subscription;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The calls below {@code /v1/subscriptions}. */
 record SubscriptionCalls(SubscriptionStore store, Origins origins) {
     private static final int MAX_SUBSCRIPTION_COUNT = 64;
+    private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(5);
     private static final Set<String> FIELD_NAMES = Set.of("url", "secret", "after");
 
     private record Document(
@@ -53,12 +56,18 @@ record SubscriptionCalls(SubscriptionStore store, Origins origins) {
         EventCursor start = body.hasNonNull("after")
                 ? EventCursor.parseCursor(body.get("after").asText())
                 : EventCursor.createCurrent(origins.listAll());
+        Instant startTime =
+                body.hasNonNull("after") ? Instant.EPOCH : Instant.now().minus(MAX_CLOCK_SKEW);
         return describe(id, store.update(id, existing -> {
             if (existing.isEmpty() && store.listAll().size() >= MAX_SUBSCRIPTION_COUNT) {
                 throw new Rejection(409, "the gateway already has " + MAX_SUBSCRIPTION_COUNT + " subscriptions");
             }
             return Optional.of(new Subscription(
-                    id, webhook, existing.map(Subscription::after).orElseGet(start::format), null));
+                    id,
+                    webhook,
+                    existing.map(Subscription::after).orElseGet(start::format),
+                    existing.map(Subscription::startTime).orElse(startTime),
+                    null));
         }));
     }
 

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -22,13 +23,19 @@ final class SubscriptionStore {
 
     /**
      * @param after the cursor of the last event that is known to be delivered
+     * @param startTime earlier events are skipped, since the cursor of an origin that was not indexed lies in its past
      * @param failure why the last delivery has failed, or null
      */
     record Subscription(
             String id,
             Webhook webhook,
             String after,
-            @Nullable String failure) {}
+            Instant startTime,
+            @Nullable String failure) {
+        Subscription withPosition(EventCursor cursor, @Nullable String newFailure) {
+            return new Subscription(id, webhook, cursor.format(), startTime, newFailure);
+        }
+    }
 
     private final GatewayFiles files;
     private final Path directory;

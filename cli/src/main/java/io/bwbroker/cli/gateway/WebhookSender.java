@@ -6,6 +6,7 @@ import io.bwbroker.cli.gateway.SubscriptionStore.Subscription;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -102,7 +103,9 @@ final class WebhookSender {
                     break;
                 }
                 try {
-                    subscription.webhook().deliverEvent(client, customer, event);
+                    if (!Instant.parse(event.path("time").asText()).isBefore(subscription.startTime())) {
+                        subscription.webhook().deliverEvent(client, customer, event);
+                    }
                 } catch (IOException failure) {
                     awaitRetry(storePosition(stored, cursor, failure.toString()));
                     return;
@@ -134,9 +137,9 @@ final class WebhookSender {
             store.update(
                     previous.id(),
                     current -> current.map(found -> Objects.equals(found.after(), previous.after())
-                            ? new Subscription(found.id(), found.webhook(), cursor.format(), failure)
+                            ? found.withPosition(cursor, failure)
                             : found));
-            return new Subscription(previous.id(), previous.webhook(), cursor.format(), failure);
+            return previous.withPosition(cursor, failure);
         }
     }
 }

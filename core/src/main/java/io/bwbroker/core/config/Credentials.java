@@ -8,7 +8,7 @@ public final class Credentials {
     private Credentials() {}
 
     /** A domain keeps at least one such token, so that its operator is never locked out. */
-    static boolean isPermanentOperatorToken(Credential credential) {
+    public static boolean isPermanentOperatorToken(Credential credential) {
         return credential.getCustomer().isEmpty()
                 && credential.getRole() == Credential.Role.FULL
                 && !credential.hasExpiryS();

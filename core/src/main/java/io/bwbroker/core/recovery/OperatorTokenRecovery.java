@@ -1,6 +1,7 @@
 package io.bwbroker.core.recovery;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.config.Credentials;
 import io.bwbroker.core.model.names.Tokens;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.signalling.ReceiptSealer;
@@ -48,7 +49,8 @@ record OperatorTokenRecovery(ConfigChanges changes, ReceiptSealer sealer) {
             }
             expected.removeIf(token -> token.getId().equals(change.getRevokeCredential()));
         }
-        if (!expected.isEmpty() && !expected.equals(listOperatorTokens())) {
+        if (expected.stream().anyMatch(Credentials::isPermanentOperatorToken)
+                && !expected.equals(listOperatorTokens())) {
             changes.log().appendAtomically(() -> replaceTokens(expected));
         }
     }

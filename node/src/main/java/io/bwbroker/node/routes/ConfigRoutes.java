@@ -233,6 +233,11 @@ public final class ConfigRoutes {
     }
 
     private static Edit setCaCertificates(ApiCall call) {
+        if (call.getCredential().hasExpiryS()) {
+            throw new InvalidInputException(
+                    "ca_certificates",
+                    "cannot be changed with a token that expires, since the key of a CA can create a permanent one");
+        }
         CaCertificates certificates =
                 parseMessage(call, CaCertificates.newBuilder()).build();
         checkCertificates("certificates", certificates.getCertificatesList());
