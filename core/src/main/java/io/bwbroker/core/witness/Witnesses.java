@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
-/** Creates the components of this package for one leadership, and dispatches sessions and messages to them. See docs/recovery.md. */
+/** Creates the components of this package for one leadership, and dispatches sessions and messages to them. See docs/internals/recovery.md. */
 public final class Witnesses {
     private final DomainState state;
     private final BooleanSupplier isStateVerified;
