@@ -70,6 +70,8 @@ final class Node {
     private final StateThreadWatchdog watchdog;
     private final ApiServer api;
     private final CountDownLatch closed = new CountDownLatch(1);
+    private final StateThreadPriority priority = new StateThreadPriority(
+            Path.of("/proc/thread-self/schedstat"), StateThreadPriority::changeNiceValue, System.nanoTime());
     private long lastReadNanos = System.nanoTime();
     private boolean stopping;
     private boolean running = true;
@@ -204,6 +206,7 @@ final class Node {
         }
         // The time of handling the input counts toward the interval, so a state thread that is saturated never pauses.
         lastReadNanos = System.nanoTime();
+        priority.updatePriority(lastReadNanos);
         if (delayNanos <= 0) {
             eventLoop.runNow();
         } else {
