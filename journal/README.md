@@ -105,6 +105,7 @@
 - [Huge pages for the image's code](decisions/huge-code-pages.md)
 - [Equal code addresses in all images](decisions/shared-addresses.md)
 - [The start of a burst, and the image's heap](decisions/burst-start.md)
+- [The priority of a busy state thread](decisions/hub-priority.md)
 
 ## Interfaces
 

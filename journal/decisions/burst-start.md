@@ -33,11 +33,11 @@ Its logs and source showed three faults.
 - **The young generation shrank as garbage was promoted,** which promoted more. Without a survivor space each collection promoted 2 MiB on a follower, and 14 on the hub.
 - **All nodes grew at once,** to three seconds of their allocation: from 14 to 34 GiB in all.
 
-The policy now has one survivor space, and grows eden by 5% a collection unless the pauses exceed 2% of the time. A saturated federation takes **19 to 21 GiB instead of 34**.
+The policy now has one survivor space, and grows eden by 5% a collection unless the pauses exceed 2% of the time. After 30 s at 33,750/s the federation takes **26 GiB instead of 34**, and after 12 s it takes 19.
 That has a price: the collector took 0.86 cores in the whistle instead of 0.76, and its longest pause was 77 ms instead of 52 to 69 (one run against three). The kickoff did not change.
 
 Both collapses were the first saturating run on their machine, and later runs held 37,000/s for 10 s. We suspect pages that the host has not backed yet. **That is not shown:** 1 GiB of new pages took only 0.18 ms for each 2 MiB,
-and the next two machines lost 2 cores to their host during the first run, which collapsed again.
+and the next three machines lost 0.6 to 2.3 cores to their host during the first run, which collapsed each time. So five of five first runs collapsed, and none of these changes prevents that.
 
 ## What did not help
 
