@@ -87,6 +87,32 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Domain {{ $labels.domain }} sheds new requests, because its disks are nearly full."
+      - alert: BwbrokerLinkNearlyFull
+        expr: >-
+          max by (domain, link) (
+          bwbroker_link_peak_load_mbps / (bwbroker_link_capacity_mbps > 0) and ignoring (link) bwbroker_is_leader == 1
+          ) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Link {{ $labels.link }} of {{ $labels.domain }} is booked to {{ $value | humanizePercentage }} at its peak."
+      - alert: BwbrokerLinkDown
+        expr: max by (domain, link) (bwbroker_link_down and ignoring (link) bwbroker_is_leader == 1) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Link {{ $labels.link }} of {{ $labels.domain }} has an outage."
+      - alert: BwbrokerActiveFeedsImpaired
+        expr: max by (domain) (bwbroker_impaired_feeds{state="active"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Domain {{ $labels.domain }} has {{ $value }} impaired feeds that have begun."
+      - alert: BwbrokerScheduledFeedsImpaired
+        expr: max by (domain) (bwbroker_impaired_feeds{state="scheduled"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Domain {{ $labels.domain }} has {{ $value }} impaired feeds that have yet to begin."
       - alert: BwbrokerCertificateExpiring
         expr: bwbroker_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

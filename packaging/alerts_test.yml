@@ -43,6 +43,22 @@ tests:
       - {series: 'bwbroker_disk_free_bytes{domain="restored", instance="t1"}', values: 1999x10}
       - {series: 'bwbroker_disk_reserve_bytes{domain="restored", instance="t1"}', values: 1000x10}
       - {series: 'bwbroker_disk_shedding{domain="restored", instance="t1"}', values: 1x10}
+      - {series: 'bwbroker_link_capacity_mbps{domain="healthy", instance="h1", link="l"}', values: 1000x10}
+      - {series: 'bwbroker_link_peak_load_mbps{domain="healthy", instance="h1", link="l"}', values: 900x10}
+      - {series: 'bwbroker_link_down{domain="healthy", instance="h1", link="l"}', values: 0x10}
+      - {series: 'bwbroker_impaired_feeds{domain="healthy", state="active"}', values: 0x10}
+      - {series: 'bwbroker_impaired_feeds{domain="healthy", state="scheduled"}', values: 0x5 9x4}
+      # A follower that is cut off has old values.
+      - {series: 'bwbroker_is_leader{domain="healthy", instance="h2"}', values: 0x10}
+      - {series: 'bwbroker_link_capacity_mbps{domain="healthy", instance="h2", link="l"}', values: 1000x10}
+      - {series: 'bwbroker_link_peak_load_mbps{domain="healthy", instance="h2", link="l"}', values: 1000x10}
+      - {series: 'bwbroker_link_down{domain="healthy", instance="h2", link="l"}', values: 1x10}
+      - {series: 'bwbroker_is_leader{domain="cut", instance="c1"}', values: 1x10}
+      - {series: 'bwbroker_link_capacity_mbps{domain="cut", instance="c1", link="l"}', values: 1000x10}
+      - {series: 'bwbroker_link_peak_load_mbps{domain="cut", instance="c1", link="l"}', values: 901x10}
+      - {series: 'bwbroker_link_down{domain="cut", instance="c1", link="l"}', values: 1x10}
+      - {series: 'bwbroker_impaired_feeds{domain="cut", state="active"}', values: 1x10}
+      - {series: 'bwbroker_impaired_feeds{domain="cut", state="scheduled"}', values: 1x10}
     promql_expr_test:
       - expr: count by (alertname, domain) (ALERTS{alertstate="firing"})
         eval_time: 10m
@@ -63,3 +79,7 @@ tests:
           - {labels: '{alertname="BwbrokerDiskFilling", domain="restored"}', value: 1}
           - {labels: '{alertname="BwbrokerDiskShedding", domain="restored"}', value: 1}
           - {labels: '{alertname="BwbrokerCertificateExpiring", domain="expiring"}', value: 1}
+          - {labels: '{alertname="BwbrokerLinkNearlyFull", domain="cut"}', value: 1}
+          - {labels: '{alertname="BwbrokerLinkDown", domain="cut"}', value: 1}
+          - {labels: '{alertname="BwbrokerActiveFeedsImpaired", domain="cut"}', value: 1}
+          - {labels: '{alertname="BwbrokerScheduledFeedsImpaired", domain="cut"}', value: 1}

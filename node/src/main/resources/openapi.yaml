@@ -422,6 +422,18 @@ paths:
           description: This document.
           content: {application/yaml: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/metrics:
+    get:
+      operationId: getDomainMetrics
+      tags: [operator]
+      summary: Get the called node's metrics, with those of links, outages and feeds
+      responses:
+        "200":
+          description: Prometheus text.
+          content: {text/plain: {schema: {type: string}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/domain/links:
     get:
       operationId: listLinks

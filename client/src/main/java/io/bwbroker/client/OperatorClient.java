@@ -211,6 +211,11 @@ public final class OperatorClient implements AutoCloseable {
         return new String(transport.getFromNode(nodeUrl, "/metrics"), UTF_8);
     }
 
+    /** As {@link #getMetrics}, with the metrics of links, outages and feeds. */
+    public String getDomainMetrics(URI nodeUrl) {
+        return new String(transport.getFromNode(nodeUrl, "/v1/domain/metrics"), UTF_8);
+    }
+
     @Override
     public void close() {
         transport.close();

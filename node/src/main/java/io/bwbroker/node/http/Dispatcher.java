@@ -42,6 +42,9 @@ public final class Dispatcher implements ConnectionSet.Handler {
     /** Of the stored form of the large answers that wait for a worker. */
     private static final int MAX_ENCODING_KIB = 32 << 10;
 
+    /** A cheap route for exactly the operator tokens that may read. */
+    private static final String OPERATOR_CHECK_PATH = "/v1/domain/witnesses";
+
     /** Encoded on first use, and then shared, so that a shed request costs no JSON. */
     private static final class Problems {
         static final Response OVERLOADED = Response.createProblem(429, "the node has too many unanswered calls");
@@ -229,6 +232,10 @@ public final class Dispatcher implements ConnectionSet.Handler {
             }
             return;
         }
+        if (call.getRoute().access() == Access.LOCAL_OPERATOR) {
+            dispatchLocalCall(call, credential);
+            return;
+        }
         Member leader = leaderLocator.findLeader();
         if (leader == null || leaderLocator.isLocalNode(leader)) {
             holdCall(call, Problems.NO_LEADER);
@@ -237,6 +244,23 @@ public final class Dispatcher implements ConnectionSet.Handler {
         } else {
             forwarder.forwardCall(call, leader);
         }
+    }
+
+    /** A follower that lags or has lost its disk may lack the token, so the leader checks an unknown one. */
+    private void dispatchLocalCall(ApiCall call, @Nullable Credential credential) {
+        if (credential != null) {
+            authorizeCall(call, credential);
+            return;
+        }
+        SharedCalls.Request check =
+                new SharedCalls.Request(OPERATOR_CHECK_PATH, call.getExchange().getAuthorization(), false);
+        dispatchRequest(new InternalExchange(check, response -> {
+            if (response.status() == 200) {
+                call.runHandler(Credential.getDefaultInstance());
+            } else {
+                call.respond(response);
+            }
+        }));
     }
 
     /**

@@ -17,7 +17,7 @@ import java.util.function.Function;
  * @param repeatable whether the call may run again when a leader failed before its outcome was known
  * @param lowPriority whether an overloaded node sheds the call before its caller's other calls
  * @param maxBodyBytes 0 if the route takes no body
- * @param handler its result runs on the state thread, and on the leader unless {@code access} is {@code PUBLIC}; it may throw
+ * @param handler its result runs on the state thread, and on the leader unless {@code access} says otherwise; it may throw
  *     {@code InvalidInputException}
  */
 public record Route(
@@ -45,7 +45,9 @@ public record Route(
         PUBLIC,
         ANY_TOKEN,
         CUSTOMER,
-        OPERATOR
+        OPERATOR,
+        /** Needs an operator token, and is answered by the called node, also without a leader. */
+        LOCAL_OPERATOR
     }
 
     /** Determines the roles that may make a call. */
@@ -134,7 +136,11 @@ public record Route(
     }
 
     boolean permitsKind(Credential credential) {
-        return access != (credential.getCustomer().isEmpty() ? Access.CUSTOMER : Access.OPERATOR);
+        return switch (access) {
+            case PUBLIC, ANY_TOKEN -> true;
+            case CUSTOMER -> !credential.getCustomer().isEmpty();
+            case OPERATOR, LOCAL_OPERATOR -> credential.getCustomer().isEmpty();
+        };
     }
 
     /** Throws {@link InvalidInputException} for any part of the request that the handler would ignore. */

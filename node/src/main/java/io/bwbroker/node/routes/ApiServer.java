@@ -22,6 +22,7 @@ import io.bwbroker.node.network.Transports;
 import io.bwbroker.node.peer.Neighbours;
 import io.bwbroker.node.reconcile.LocalDomain;
 import io.bwbroker.node.reconcile.ReconciliationRoutes;
+import io.bwbroker.node.routes.metrics.MetricsRoutes;
 import io.bwbroker.node.routes.metrics.Scrape;
 import io.bwbroker.node.security.NodeIdentity;
 import io.bwbroker.raft.replica.Replica;
@@ -79,7 +80,8 @@ public final class ApiServer implements AutoCloseable {
         DocumentContext.Factory contexts = new DocumentContext.Factory(domain);
         new ReservationRoutes(contexts, broker, counters, listings).addTo(routes);
         new FeedRoutes(contexts, broker).addTo(routes);
-        new NodeRoutes(config, replica, scraper, stateLoop, worker).addTo(routes);
+        new NodeRoutes(config, replica, stateLoop, worker).addTo(routes);
+        new MetricsRoutes(scraper, broker, store, contexts, worker).addTo(routes);
         new ListingRoutes(domain, broker, neighbours, listings).addTo(routes);
         new ConfigRoutes(domain, broker, worker).addTo(routes);
         new ReconciliationRoutes(localDomain, worker, listings).addTo(routes);

@@ -15,7 +15,6 @@ import io.bwbroker.node.http.Route;
 import io.bwbroker.node.http.RouteTable;
 import io.bwbroker.node.http.transport.Response;
 import io.bwbroker.node.json.JsonReader;
-import io.bwbroker.node.routes.metrics.Scrape;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.raft.replica.Replica;
 import io.netty.channel.EventLoop;
@@ -25,7 +24,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that describe the node, its API and the federation, and the transfer of leadership. */
@@ -34,25 +32,20 @@ public final class NodeRoutes {
 
     private final NodeConfig config;
     private final Replica replica;
-    private final Supplier<Scrape> scraper;
     private final EventLoop stateLoop;
     private final Executor worker;
-    private @Nullable CompletableFuture<Response> metrics;
     private @Nullable CompletableFuture<Response> openApiDocument;
     private @Nullable EncodedDirectory encodedDirectory;
 
-    public NodeRoutes(
-            NodeConfig config, Replica replica, Supplier<Scrape> scraper, EventLoop stateLoop, Executor worker) {
+    public NodeRoutes(NodeConfig config, Replica replica, EventLoop stateLoop, Executor worker) {
         this.config = config;
         this.replica = replica;
-        this.scraper = scraper;
         this.stateLoop = stateLoop;
         this.worker = worker;
     }
 
     public void addTo(RouteTable routes) {
         routes.add(new Route("GET", "/v1/status", PUBLIC, this::getStatus));
-        routes.add(new Route("GET", "/metrics", PUBLIC, this::getMetrics));
         routes.add(new Route("GET", "/v1/openapi.yaml", PUBLIC, this::getOpenApiDocument));
         routes.add(new Route("GET", "/v1/directory", ANY_TOKEN, this::getDirectory));
         routes.add(new Route("POST", "/v1/domain/leader-transfer", OPERATOR, this::transferLeadership)
@@ -61,14 +54,6 @@ public final class NodeRoutes {
 
     private void getStatus(ApiCall call) {
         call.respond(describeStatus(200));
-    }
-
-    /** Concurrent calls share one scrape, which bounds the work of callers without a token. */
-    private void getMetrics(ApiCall call) {
-        if (metrics == null || metrics.isDone()) {
-            metrics = CompletableFuture.supplyAsync(scraper.get()::format, worker);
-        }
-        call.await(metrics, call::respond);
     }
 
     private void getOpenApiDocument(ApiCall call) {

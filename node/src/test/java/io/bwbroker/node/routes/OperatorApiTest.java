@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bwbroker.node.http.Route;
 import io.bwbroker.node.routes.ApiClient.Result;
+import io.bwbroker.raft.replica.Replica.Role;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -255,6 +256,40 @@ class OperatorApiTest extends ThreadingFixture {
         assertThat(metrics).contains("bwbroker_process_cpu_seconds_total").doesNotContain("jelvane", "studio");
         assertThat(operator.get("/metrics").expectText(200).lines())
                 .contains("bwbroker_is_leader 0.0", "bwbroker_has_leader 1.0");
+    }
+
+    @Test
+    void exportsOwnMetricsForATokenThatOnlyTheLeaderKnows() {
+        domain.electLeader(1, 0);
+        String token = operator.send("POST", "/v1/domain/tokens", "{\"role\": \"viewer\"}")
+                .expectJson(201)
+                .get("token")
+                .asText();
+        domain.setStatus(0, Role.FOLLOWER, 1);
+
+        assertThat(domain.createClient(0, HTTP_2, token)
+                        .get("/v1/domain/metrics")
+                        .expectText(200)
+                        .lines())
+                .contains("bwbroker_is_leader 0.0", "bwbroker_link_capacity_mbps{link=\"l1\"} 10000.0");
+    }
+
+    @Test
+    void countsAFeedThatATerminationHasImpaired() {
+        customer.reserve("a", BODY).expectJson(201);
+        customer.reserve("b", "{\"extends\": \"a\", \"duration_s\": 600}").expectJson(201);
+        operator.send(
+                        "POST",
+                        "/v1/domain/terminations",
+                        "{\"reservation_id\": \"d01/jelvane/b\", \"reason\": \"test\"}")
+                .expectJson(200);
+
+        assertThat(customer.get("/v1/feeds/a").expectJson(200).get("health").asText())
+                .isEqualTo("impaired");
+        ApiClient leader = domain.createClient(0, HTTP_2, OPERATOR_TOKEN);
+        TestDomain.waitUntil(() -> leader.get("/v1/domain/metrics")
+                .expectText(200)
+                .contains("bwbroker_impaired_feeds{state=\"active\"} 1.0"));
     }
 
     @Test

@@ -28,7 +28,9 @@ class StrictRequestTest extends ThreadingFixture {
         customer.reserve("r", BODY).expectJson(201);
 
         for (Route route : domain.nodes.getFirst().server.getRoutes().listRoutes()) {
-            ApiClient client = route.access() == Access.OPERATOR ? customer.withToken(OPERATOR_TOKEN) : customer;
+            ApiClient client = route.access() == Access.OPERATOR || route.access() == Access.LOCAL_OPERATOR
+                    ? customer.withToken(OPERATOR_TOKEN)
+                    : customer;
             String path = route.pattern().replaceAll("\\{\\w+}", "r");
             client.send(route.method(), path + "?dry_run=true", "").expectInvalid("dry_run");
             client.send(route.method(), path + "?dry_run", "").expectInvalid("dry_run");

@@ -263,7 +263,7 @@ class CarrierIT {
         try (LocalCluster cluster = LocalCluster.open(directory.resolve("core"));
                 OperatorClient operator = new Connection(directory.resolve("core"), null).openOperator("core")) {
             String metrics = cluster.listNodes().stream()
-                    .map(node -> operator.getMetrics(URI.create(node.url())))
+                    .map(node -> operator.getDomainMetrics(URI.create(node.url())))
                     .collect(Collectors.joining());
             String rules = Files.readString(directory.resolve("home/share/alerts.yml"));
             assertThat(Pattern.compile("bwbroker_\\w+").matcher(rules).results())

@@ -85,9 +85,12 @@ public final class Scrape {
         connectionStates = ImmutableMap.copyOf(neighbours.getConnectionStates());
     }
 
-    /** Runs on a worker thread, since it reads files and its first call loads the Prometheus client. */
-    public Response format() {
-        Exposition exposition = new Exposition();
+    boolean isLeader() {
+        return status.role() == Replica.Role.LEADER;
+    }
+
+    /** Returns these metrics and those in {@code exposition}. Runs on a worker thread, since it reads files and loads the Prometheus client. */
+    Response format(Exposition exposition) {
         addApiMetrics(exposition);
         addBrokerMetrics(exposition);
         if (witnesses != null) {
@@ -191,7 +194,7 @@ public final class Scrape {
     }
 
     private void addReplicaMetrics(Exposition exposition) {
-        exposition.addGauges("is_leader", "Whether this node leads.").addFlag(status.role() == Replica.Role.LEADER);
+        exposition.addGauges("is_leader", "Whether this node leads.").addFlag(isLeader());
         exposition.addGauges("has_leader", "Whether this node knows a leader.").addFlag(status.leaderIndex() >= 0);
         exposition
                 .addGauges("recovering", "Whether this node is recovering lost state.")
