@@ -57,6 +57,10 @@ class UpgradeTest(unittest.TestCase):
         reroute = re.search(r"reroute-[\w-]+", text)
         return UNDECIDED_MARK in text or bool(reroute and reroute[0] not in json.dumps(self.recorded))
 
+    def list_owners_sites(self):
+        directories = {domain_id: recorded["directory"] for domain_id, recorded in self.recorded["domains"].items()}
+        return [site for owner in directories for site in directories[owner]["sites"] if site["domain"] == owner]
+
     def assert_recorded_answers(self, restored_domain_id=None):
         for domain in self.domains.values():
             wait_until(f"domain={domain.id} resolves its holds", lambda: not domain.read_listing("holds"))
@@ -66,6 +70,10 @@ class UpgradeTest(unittest.TestCase):
             for name, lines in answers.items():
                 if isinstance(lines, list):
                     answers[name] = [line for line in lines if not self.is_later_activity(line)]
+            # A site that its owner had added, and this domain had not imported, arrives by itself at some time.
+            unimported_sites = [site for site in self.list_owners_sites() if site not in recorded["directory"]["sites"]]
+            sites = answers["directory"]["sites"]
+            sites[:] = [site for site in sites if site not in unimported_sites]
             if domain_id == restored_domain_id:
                 del answers["changes"][len(recorded["changes"]) :]
             for name, expected in recorded.items():
