@@ -18,6 +18,7 @@ import org.graalvm.word.WordFactory;
 @TargetClass(className = "com.oracle.svm.core.genscavenge.ProportionateSpacesPolicy")
 final class CollectionPolicySubstitution {
     @TargetClass(className = "com.oracle.svm.core.genscavenge.AbstractCollectionPolicy")
+    @SuppressWarnings("NullAway.Init") // The fields are aliases of those of the target class.
     static final class Sizes {
         @Alias
         UnsignedWord edenSize;
