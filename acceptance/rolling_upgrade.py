@@ -182,10 +182,10 @@ class MixedReleaseRestoreTest(test_data_loss.DataLossTestCase):
 
 
 class MixedReleaseRouteTest(test_data_loss.DataLossTestCase):
-    """Of the two routes from a to c, one crosses b, which runs the previous release."""
+    """Of the two routes from a to c, the cheaper one crosses b, which runs the previous release."""
 
     topology = create_topology(
-        [create_domain(domain_id, 1, 1000, 1000) for domain_id in "abcd"],
+        [create_domain(domain_id, 1, 9000 if domain_id == "d" else 1000, 1000) for domain_id in "abcd"],
         [create_link(f"{a}-{b}", a, b, b, 100_000) for a, b in (("a", "b"), ("b", "c"), ("a", "d"), ("d", "c"))],
     )
 
@@ -209,6 +209,15 @@ class MixedReleaseRouteTest(test_data_loss.DataLossTestCase):
 
         wait_until(f"domain={domain_id} knows all delays", lambda: count_delays() == 3, 60)
 
+    def wait_for_cheapest_path(self, expected_path: list[str]) -> None:
+        """A survey of prices has a deadline, so the first quotes after a restart may know only some."""
+
+        def has_expected_path() -> bool:
+            quote = self.origin.send_request("POST", "/v1/quotes", self.token, self.create_body(optimize="price"))
+            return bool(quote.body.get("path") == expected_path)
+
+        wait_until(f"a quote has path={expected_path}", has_expected_path, 60)
+
     def import_into_old_carrier(self, *export_options: str) -> int:
         descriptor_file = self.cluster.work_directory / "c.json"
         descriptor_file.write_text(self.run_carrier_command("c", "descriptor", *export_options))
@@ -221,11 +230,14 @@ class MixedReleaseRouteTest(test_data_loss.DataLossTestCase):
         self.wait_for_delays("a")
 
         fast = self.put_until_final("fast", max_delay_us=4000).body
-        self.put_until_final("primary", path=["a-d", "d-c"], optimize="price")
+        self.wait_for_cheapest_path(["a-b", "b-c"])
+        cheap = self.put_until_final("cheap", optimize="price").body
+        self.put_until_final("primary", path=["a-d", "d-c"])
         backup = self.put_until_final("backup", diverse_from="primary").body
         limited_backup = self.put_until_final("limited-backup", diverse_from="fast").body
 
         self.assertEqual((fast["path"], fast["delay_us"]), (["a-d", "d-c"], 4000))
+        self.assertEqual((cheap["outcome"], cheap["path"], cheap.get("delay_us")), ("confirmed", ["a-b", "b-c"], None))
         self.assertEqual((backup["outcome"], backup["path"]), ("confirmed", ["a-b", "b-c"]))
         self.assertNotIn("delay_us", backup)
         self.assertEqual(limited_backup["refusal"]["reason"], "no_route")

@@ -121,6 +121,15 @@ class ConfigurationTest(ClusterTestCase):
         quote = self.origin.send_request("POST", "/v1/quotes", self.token, self.create_body(destination="new-venue"))
         self.assertTrue(self.assert_status(quote, 200)["available"])
 
+    def test_descriptor_without_a_serial_is_imported(self):
+        # No test edits the descriptor of a, so the other domains have the initial one.
+        descriptor = self.call_operator("a", "GET", "descriptor")
+        self.assertEqual(int(descriptor["serial"]), 1)
+        unnumbered = {name: value for name, value in descriptor.items() if name != "serial"}
+        for domain_id in ("b", "c"):
+            self.assertEqual(self.call_operator(domain_id, "PUT", "descriptors/a", unnumbered), unnumbered)
+            self.assertEqual(self.call_operator(domain_id, "PUT", "descriptors/a", descriptor), descriptor)
+
     def test_older_descriptor_is_rejected(self):
         old = self.call_operator("c", "GET", "descriptor")
         unnumbered = {name: value for name, value in old.items() if name != "serial"}

@@ -150,7 +150,12 @@ public final class CheckedClient {
                 callback -> node.getBroker().changeConfig("operator", change, callback),
                 reply -> {
                     if (reply instanceof Reply.Success<DomainConfig>(DomainConfig config)) {
-                        verify(getOrigin(node).hasCommitted(config), "%s replied before it committed %s", node, change);
+                        verify(
+                                getOrigin(node).hasCommitted(config)
+                                        && getOrigin(node).hasCommittedDescriptorRow(change),
+                                "%s replied before it committed %s",
+                                node,
+                                change);
                     }
                 });
     }

@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.config.DescriptorTable;
 import io.bwbroker.core.config.Directories;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Adjustments;
@@ -13,11 +14,14 @@ import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptRecord;
+import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.CreditFigures;
 import io.bwbroker.proto.Decision;
+import io.bwbroker.proto.DescriptorRow;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.Hold;
@@ -41,6 +45,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -71,6 +76,9 @@ public final class DomainModel {
     private final List<Event> events = new ArrayList<>();
     private final Set<String> terminatedIds = new HashSet<>();
     private final List<DomainConfig> configs = new ArrayList<>();
+    /** Every committed version of each descriptor's row, by domain ID. */
+    private final Map<String, List<DescriptorRow>> descriptorRows = new HashMap<>();
+
     private DomainConfig config = DomainConfig.getDefaultInstance();
     /** A capacity may be lowered below the load of the past. */
     private long capacityValidFromS;
@@ -159,6 +167,10 @@ public final class DomainModel {
                         .map(LinkCapacity::getId)
                         .toList());
             }
+            case DescriptorRow row ->
+                descriptorRows
+                        .computeIfAbsent(row.getPublication().getDomain().getId(), _ -> new ArrayList<>())
+                        .add(row);
             case Feed feed -> feeds.putFeed(feed);
             case Event event -> {
                 events.add(event);
@@ -570,8 +582,40 @@ public final class DomainModel {
                 && attemptRecords.get(attemptKey).hasHold();
     }
 
+    /** The domain's own part is one row, and each other descriptor has a row. */
     boolean hasCommitted(DomainConfig expectedConfig) {
-        return configs.contains(Directories.removeOtherDescriptors(id, expectedConfig));
+        return configs.contains(Directories.removeOtherDescriptors(id, expectedConfig))
+                && expectedConfig.getDirectory().getDomainsList().stream()
+                        .filter(descriptor -> !descriptor.getId().equals(id))
+                        .allMatch(descriptor -> hasDescriptorRow(
+                                descriptor.getId(),
+                                row -> listEffectiveDescriptors(row).contains(descriptor)));
+    }
+
+    /** Returns whether the row that an import or a removal of a descriptor writes is committed. Any other change has none. */
+    boolean hasCommittedDescriptorRow(ConfigChange change) {
+        return switch (change.getChangeCase()) {
+            case PUT_DESCRIPTOR ->
+                hasDescriptorRow(
+                        change.getPutDescriptor().getId(),
+                        row -> row.getTrust() == DescriptorRow.Trust.IMPORTED
+                                && row.getPublication().getDomain().equals(change.getPutDescriptor()));
+            case REMOVE_DESCRIPTOR ->
+                hasDescriptorRow(change.getRemoveDescriptor(), row -> row.getTrust() == DescriptorRow.Trust.REMOVED);
+            default -> true;
+        };
+    }
+
+    private boolean hasDescriptorRow(String domainId, Predicate<DescriptorRow> matches) {
+        return descriptorRows.getOrDefault(domainId, List.of()).stream().anyMatch(matches);
+    }
+
+    /** Returns the descriptor of {@code row} as a directory has it, or none if it is removed. */
+    private static List<DomainDescriptor> listEffectiveDescriptors(DescriptorRow row) {
+        return DescriptorTable.EMPTY
+                .withRows(List.of(row), List.of())
+                .createDirectory(DomainDescriptor.getDefaultInstance())
+                .getDomainsList();
     }
 
     public long getChargeCount() {

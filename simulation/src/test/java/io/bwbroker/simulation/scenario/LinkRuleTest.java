@@ -4,8 +4,10 @@ import static io.bwbroker.simulation.scenario.FeedScenario.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.Set;
@@ -16,6 +18,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Admission rules on the path, among thousands of routes. */
 class LinkRuleTest {
+    /** Four signals of 1 ms, and at most three commits of 2 ms. */
+    private static final long MAX_ATTEMPT_MS = 10;
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -57,8 +62,15 @@ class LinkRuleTest {
                 "[links].all(list, list == ['in3', 'out5'])"
             })
     void onlyRouteThatMeetsARuleWithoutAnalysisIsFound(String expression) {
-        assertThat(reserveUntilFinal(createParallelLinks(7), expression).getPathList())
-                .containsExactly("in3", "out5");
+        Scenario scenario = startWithRule(createParallelLinks(7), "z", expression);
+        ClientCall<Reservation> call = scenario.reserve("feed", createRequest());
+        scenario.federation.getScheduler().runUntil(call::isAnswered, 49 * MAX_ATTEMPT_MS);
+
+        assertThat(call.getValue().getPathList()).containsExactly("in3", "out5");
+        assertThat(scenario.listSent("d0", "m", Signal.Type.HOLD))
+                .extracting(hold -> Attempt.parseFrom(hold.getAttempt()).getLinksList())
+                .doesNotHaveDuplicates()
+                .hasSizeBetween(1, 49);
     }
 
     /** Only a search of all 4,900 routes could show that none meets this rule. */

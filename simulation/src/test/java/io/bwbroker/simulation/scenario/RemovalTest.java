@@ -1,18 +1,24 @@
 package io.bwbroker.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.config.DescriptorSerials;
+import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.Path;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
 import io.bwbroker.proto.WriteOffResult;
+import io.bwbroker.simulation.check.ClientCall;
+import io.bwbroker.simulation.federation.FederationSpec;
 import io.bwbroker.simulation.federation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +47,41 @@ class RemovalTest {
 
         scenario.finishAndExpect("r", Phase.RELEASED);
         assertThat(changeConfig("d1", LINK_REMOVAL)).isInstanceOf(Reply.Success.class);
+    }
+
+    @Test
+    void ownerRefusesRemovedLinkAndSiteToAnOriginWithTheOldDescriptor() {
+        FederationSpec spec = Scenario.createChain().addLink("spare", "d2", "d1", Scenario.CAPACITY_MBPS);
+        scenario = new Scenario(spec, BrokerOptions.DEFAULT, Set.of());
+        scenario.federation.getNetwork().setBorderInterceptor(envelope -> {
+            BorderMessage message = envelope.parseBorderMessage();
+            return message.hasDirectoryOffer() || message.hasDirectoryAnswer();
+        });
+        String siteId = FederationSpec.getDestination("d1");
+        removeWithSerial("d2", ConfigChange.newBuilder().setRemoveLink("spare"));
+        removeWithSerial("d1", ConfigChange.newBuilder().setRemoveSite(siteId));
+
+        Reservation overLink = scenario.reserve(
+                        "link",
+                        Scenario.createRequest("d0", "d2", 1_000).toBuilder()
+                                .setPath(Path.newBuilder().addLinks("l0").addLinks("spare")))
+                .getValue();
+        Reservation toSite = scenario.reserve("site", Scenario.createRequest("d0", "d1", 1_000).toBuilder())
+                .getValue();
+
+        assertThat(List.of(overLink, toSite))
+                .extracting(
+                        Reservation::getPhase,
+                        row -> row.getRefusal().getDomain(),
+                        row -> row.getRefusal().getReason())
+                .containsExactly(
+                        tuple(Phase.REFUSED, "d2", Refusal.Reason.NO_ROUTE),
+                        tuple(Phase.REFUSED, "d1", Refusal.Reason.NO_ROUTE));
+        assertThat(scenario.checked.model().countHolds()).isZero();
+    }
+
+    private void removeWithSerial(String domainId, ConfigChange.Builder removal) {
+        assertThat(changeConfig(domainId, removal.setDescriptorSerial(2))).isInstanceOf(Reply.Success.class);
     }
 
     @Test
@@ -229,6 +270,27 @@ class RemovalTest {
                         .setPutDescriptor(DescriptorSerials.exportDescriptor("d2", config.getDirectory())));
 
         assertThat(scenario.checked.model().countHolds()).isZero();
+    }
+
+    @Test
+    void importIsAnsweredOnlyAfterItsCommit() {
+        DomainConfig config =
+                scenario.getLeader("d2").getBroker().getLocalView().getConfig();
+        DomainDescriptor descriptor = DescriptorSerials.exportDescriptor("d2", config.getDirectory()).toBuilder()
+                .setSerial(2)
+                .addSites("new-site")
+                .build();
+        scenario.blockCommits("d0");
+        ClientCall<DomainConfig> call = scenario.client.changeConfig(
+                scenario.getLeader("d0"),
+                ConfigChange.newBuilder().setPutDescriptor(descriptor).build());
+        scenario.runUntilSettled();
+        assertThat(call.isAnswered()).isFalse();
+
+        scenario.getGroup("d0").setCommitsBlocked(false);
+        scenario.runForMs(1_000);
+
+        assertThat(call.getValue().getDirectory().getDomainsList()).contains(descriptor);
     }
 
     @Test
