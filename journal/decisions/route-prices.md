@@ -29,7 +29,12 @@ Prices are private, a plain setup must not wait for a further round trip, and no
 A remembered refusal only orders routes of equal length. It is proof only for a request that began before the refused attempt was sent, and needs at least as much: that request could have received
 the same answer itself. Sharing the proof is not enough, because all requests then try the same cheapest route at the same time. So after two refusals a request waits for one search that is already running.
 
-The price is that a dishonest transit domain can now affect a concurrent request that it does not see, and inflate a downstream price for 30 s.
+At first, every request used such a proof. A transit domain can forge a refusal of a later domain, with that domain's other full links, so it could refuse concurrent requests whose routes never reached it.
+A proof now keeps the domains that relayed it. It counts only if each is an end of the link, has relayed a refusal of the request itself, or precedes a refusal on the route that the request has selected.
+In the last case the request selects again without an attempt, at most 16 times in a row. With 40 full links behind 40 relays, 100 concurrent requests still need fewer than 7 attempts each.
+Comparing only with the request's own attempts would be simpler, but would share nothing there.
+
+A dishonest transit domain can still change the order of another request's routes, and inflate a downstream price for 30 s.
 
 ## The search
 

@@ -1,6 +1,7 @@
 package io.bwbroker.simulation.scenario;
 
 import static io.bwbroker.proto.Signal.Type.ABORT;
+import static io.bwbroker.proto.Signal.Type.BLOCKED;
 import static io.bwbroker.proto.Signal.Type.COMMIT;
 import static io.bwbroker.proto.Signal.Type.COMMITTED;
 import static io.bwbroker.proto.Signal.Type.HELD;
@@ -15,6 +16,7 @@ import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.model.codec.SignalCodec;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.Path;
 import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
@@ -64,6 +66,45 @@ class DishonestNeighbourTest {
 
         assertThat(chain.getModel("d2").findAttemptRecord(hold.getAttempt())).isNull();
         assertThat(call.getValue().getRefusal().getDomain()).isEqualTo("d2");
+    }
+
+    /** By length, the routes to z cross the full link, the honest domains, and the dishonest neighbour. */
+    @Test
+    void cannotRefuseConcurrentRequestOnAnotherRoute() {
+        FederationSpec spec = new FederationSpec();
+        List.of("d0", "honest", DishonestNeighbour.ID, "transit", "z").forEach(id -> spec.addDomain(id, 1));
+        spec.addLink("full", "z", "d0", 10)
+                .addLink("to-honest", "honest", "d0", Scenario.CAPACITY_MBPS)
+                .addLink("from-honest", "z", "honest", Scenario.CAPACITY_MBPS)
+                .addLink("to-dishonest", "d0", DishonestNeighbour.ID, Scenario.CAPACITY_MBPS)
+                .addLink("to-transit", "transit", DishonestNeighbour.ID, Scenario.CAPACITY_MBPS)
+                .addLink("from-transit", "z", "transit", Scenario.CAPACITY_MBPS);
+        Scenario mesh = new Scenario(spec, BrokerOptions.DEFAULT, Set.of(DishonestNeighbour.ID));
+        mesh.dropSignals(envelope -> envelope.matches("d0", "z", HOLD));
+        ClientCall<Reservation> concurrent =
+                mesh.reserve("concurrent", Scenario.createRequest("d0", "z", 1_000).toBuilder());
+        mesh.reserve(
+                "crossing",
+                Scenario.createRequest("d0", "z", 1_000).toBuilder()
+                        .setPath(Path.newBuilder().addAllLinks(List.of("to-dishonest", "to-transit", "from-transit"))));
+        mesh.deliver(
+                DishonestNeighbour.ID,
+                "d0",
+                mesh.listSent("d0", DishonestNeighbour.ID, HOLD).getFirst().toBuilder()
+                        .setType(BLOCKED)
+                        .setRefusal(Refusal.newBuilder()
+                                .setReason(Refusal.Reason.CAPACITY)
+                                .setDomain("z")
+                                .setLink("from-transit")
+                                .addOtherFullLinks("from-honest"))
+                        .build());
+        assertThat(concurrent.isAnswered()).isFalse();
+
+        mesh.dropTypes();
+        mesh.federation.getScheduler().runUntil(concurrent::isAnswered, 5_000);
+
+        assertThat(concurrent.getValue().getPhase()).isEqualTo(Phase.CONFIRMED);
+        assertThat(concurrent.getValue().getPathList()).containsExactly("to-honest", "from-honest");
     }
 
     @Test

@@ -233,14 +233,20 @@ class RouteMemoryTest {
         assertThat(reserveVia(createRequest(3_000))).isEqualTo("c");
     }
 
-    /** Each of 40 transit domains owns a full link, so one proof takes 40 attempts. */
-    @Test
-    void concurrentRequestsShareTheProofOfTheirRefusal() {
+    /** Each of 40 transit domains owns a full link, so one proof takes 40 attempts. A relayed refusal crosses one more domain. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void concurrentRequestsShareTheProofOfTheirRefusal(boolean relayed) {
         List<String> fullIds =
                 IntStream.range(0, 40).mapToObj(index -> "t" + index).toList();
         spec.addDomain("y", 1);
         for (String id : fullIds) {
-            spec.addDomain(id, 1).addLink(id, id, "d0", 1_000_000).addLink(id + "y", id, "y", 10);
+            spec.addDomain(id, 1).addLink(id, id, "d0", 1_000_000);
+            String ownerId = relayed ? "behind-" + id : id;
+            if (relayed) {
+                spec.addDomain(ownerId, 1).addLink(ownerId, ownerId, id, 1_000_000);
+            }
+            spec.addLink(id + "y", ownerId, "y", 10);
         }
         startScenario();
         List<ClientCall<Reservation>> calls = IntStream.range(0, 100)
@@ -264,7 +270,7 @@ class RouteMemoryTest {
 
         // The refusals before its arrival prove nothing about a later request.
         scenario.client.changeConfig(
-                scenario.getLeader("t7"),
+                scenario.getLeader(relayed ? "behind-t7" : "t7"),
                 ConfigChange.newBuilder()
                         .setSetCapacity(FederationSpec.createCapacity("t7y", 11))
                         .build());

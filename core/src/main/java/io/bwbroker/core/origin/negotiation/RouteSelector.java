@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class RouteSelector {
     /** Refusals can lead to further routes with unknown prices. */
     private static final int MAX_SURVEY_COUNT = 4;
+    /** Bounds the searches in one wake-up of the state thread. The next route is then attempted, although a refusal is expected. */
+    private static final int MAX_ADOPTED_REFUSALS = 16;
 
     private final Negotiations negotiations;
     private final Reservation reservation;
@@ -59,10 +61,20 @@ final class RouteSelector {
         return recordSelection(search.selectRoute(ranking));
     }
 
-    /** Also excludes the links that have refused other requests since this one began, which proves as much as its own refusals do. */
+    /** Also excludes the links that have refused other requests since this one began, if this one could have received the same refusal. */
     RouteSearch.Selection selectRouteAfterRefusal() {
+        if (hasContext) {
+            return selectRoute();
+        }
         ranking.updateTime();
-        return recordSelection(search.selectRoute(hasContext ? ranking : ranking.excludeFullLinks(firstSequence)));
+        RouteSearch.Selection selection;
+        int adoptedCount = 0;
+        do {
+            selection = search.selectRoute(ranking.excludeFullLinks(firstSequence));
+        } while (adoptedCount++ < MAX_ADOPTED_REFUSALS
+                && selection instanceof RouteSearch.Candidate candidate
+                && ranking.adoptRefusal(candidate.route(), firstSequence));
+        return recordSelection(selection);
     }
 
     private RouteSearch.Selection recordSelection(RouteSearch.Selection selection) {

@@ -28,8 +28,14 @@ final class FullLinks {
     private static final int MAX_REFUSALS_PER_LINK = 8;
     private static final int MAX_REMAINING_DEMANDS = 4;
 
-    /** {@code sequence} is at most that of the refused attempt. */
-    private record Refused(Demand demand, long sequence) {}
+    /** {@code sequence} is at most that of the refused attempt. Each of {@code relayDomains} could have forged the refusal. */
+    private record Refused(Demand demand, long sequence, List<String> relayDomains) {
+        boolean implies(Refused other) {
+            return other.demand.includes(demand)
+                    && sequence >= other.sequence
+                    && other.relayDomains.containsAll(relayDomains);
+        }
+    }
 
     private static final class LinkRefusals {
         final List<Refused> refusals = new ArrayList<>(2);
@@ -45,7 +51,8 @@ final class FullLinks {
     private final Map<String, LinkRefusals> refusalsByLink = new HashMap<>();
     private long nextCleanupMs = Long.MIN_VALUE;
 
-    void addRefusal(String linkId, Demand demand, long sequence, long nowMs) {
+    void addRefusal(String linkId, Demand demand, long sequence, List<String> relayDomains, long nowMs) {
+        Refused added = new Refused(demand, sequence, relayDomains);
         LinkRefusals link = refusalsByLink.get(linkId);
         if (link == null || link.isObsolete(nowMs)) {
             link = new LinkRefusals();
@@ -54,20 +61,20 @@ final class FullLinks {
             link.refusals.removeIf(refused -> !refused.demand.overlaps(demand));
             link.memoryMs = link.refusals.isEmpty() ? MIN_MEMORY_MS : Math.min(2 * link.memoryMs, MAX_MEMORY_MS);
         } else {
-            addToLink(link, new Refused(demand, sequence));
+            addToLink(link, added);
             return;
         }
         link.expiryMs = nowMs + link.memoryMs;
-        addToLink(link, new Refused(demand, sequence));
+        addToLink(link, added);
     }
 
     private static void addToLink(LinkRefusals link, Refused added) {
         for (Refused refused : link.refusals) {
-            if (added.demand.includes(refused.demand) && refused.sequence >= added.sequence) {
+            if (refused.implies(added)) {
                 return;
             }
         }
-        link.refusals.removeIf(refused -> refused.demand.includes(added.demand) && refused.sequence <= added.sequence);
+        link.refusals.removeIf(added::implies);
         if (link.refusals.size() == MAX_REFUSALS_PER_LINK) {
             link.refusals.removeFirst();
         }
@@ -100,11 +107,15 @@ final class FullLinks {
                 : Likelihood.NONE;
     }
 
-    /** Returns whether an attempt from {@code minSequence} on proves that {@code demand} did not fit. */
-    boolean hasRefusedSince(String linkId, Demand demand, long minSequence) {
+    /** Returns whether an attempt from {@code minSequence} on proves that {@code demand} did not fit, and has only trusted relay domains. */
+    boolean hasRefusedSince(String linkId, Demand demand, long minSequence, Predicate<String> isTrusted) {
         LinkRefusals link = refusalsByLink.get(linkId);
         return link != null
-                && hasRefusal(link, refused -> refused.sequence >= minSequence && demand.includes(refused.demand));
+                && hasRefusal(
+                        link,
+                        refused -> refused.sequence >= minSequence
+                                && demand.includes(refused.demand)
+                                && refused.relayDomains.stream().allMatch(isTrusted));
     }
 
     void removeObsolete(long nowMs) {

@@ -15,6 +15,7 @@ import io.bwbroker.proto.PriceScope;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.RouteOptions.Objective;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -43,6 +44,9 @@ public final class RouteRanking implements RouteMetric {
 
     /** The offers for this request that the memory does not imply, each as a setup fee. */
     private @Nullable PriceBook ownPrices;
+
+    /** The domains that could have refused this request in another's name anyway. Created on first use, because most requests get no refusal. */
+    private @Nullable Set<String> trustedDomains;
 
     RouteRanking(RouteMemory memory, Reservation reservation, boolean exact, long minLearnedMs) {
         this.memory = memory;
@@ -110,10 +114,46 @@ public final class RouteRanking implements RouteMetric {
         return new RouteCost(cost.rank(), cost.priceMicros(), route.links().size());
     }
 
-    /** Returns this ranking without the links that have refused a part of its demand in an attempt from {@code minSequence} on. */
+    /**
+     * Returns this ranking without the links that have refused a part of its demand in an attempt from {@code minSequence} on. A refusal
+     * counts only if each domain that relayed it is trusted, or is an end of the link and so on every route that is excluded.
+     */
     public RouteMetric excludeFullLinks(long minSequence) {
-        return deriveMetric(
-                (step, cost) -> memory.fullLinks.hasRefusedSince(step.linkId, demand, minSequence) ? null : cost);
+        Set<String> trusted = getTrustedDomains();
+        return deriveMetric((step, cost) -> memory.fullLinks.hasRefusedSince(
+                        step.linkId,
+                        demand,
+                        minSequence,
+                        domain -> trusted.contains(domain) || domain.equals(step.from) || domain.equals(step.to))
+                ? null
+                : cost);
+    }
+
+    /**
+     * Looks for a refusal from {@code minSequence} on that an attempt on {@code route} could receive too, and trusts the domains that would
+     * relay it. Returns whether {@link #excludeFullLinks} may now exclude more.
+     */
+    public boolean adoptRefusal(Route route, long minSequence) {
+        Set<String> trusted = getTrustedDomains();
+        for (int i = 0; i < route.links().size(); i++) {
+            List<String> reached = route.domains().subList(0, i + 2);
+            if (memory.fullLinks.hasRefusedSince(
+                    route.links().get(i),
+                    demand,
+                    minSequence,
+                    domain -> trusted.contains(domain) || reached.contains(domain))) {
+                // The domain behind the link may never see an attempt that the link refuses.
+                return trusted.addAll(reached.subList(1, i + 1));
+            }
+        }
+        return false;
+    }
+
+    private Set<String> getTrustedDomains() {
+        if (trustedDomains == null) {
+            trustedDomains = new HashSet<>();
+        }
+        return trustedDomains;
     }
 
     /** Returns a metric that prefers the routes from whose quote most can be learned, while {@code quotedDomains} are about to answer. */
@@ -199,8 +239,10 @@ public final class RouteRanking implements RouteMetric {
         updateTime();
         int index = route.domains().indexOf(refusal.getDomain());
         if (refusal.getReason() == Refusal.Reason.CAPACITY) {
+            List<String> relayDomains = index > 1 ? List.copyOf(route.domains().subList(1, index)) : List.of();
+            getTrustedDomains().addAll(relayDomains);
             for (String linkId : RouteKnowledge.listRefusedLinks(route, refusal, memory.getTopology())) {
-                memory.fullLinks.addRefusal(linkId, demand, sequence, nowMs);
+                memory.fullLinks.addRefusal(linkId, demand, sequence, relayDomains, nowMs);
             }
         } else if (refusal.getReason() == Refusal.Reason.POLICY && index > 0) {
             Refusal.Scope scope = RefusalScopes.getScope(refusal);
