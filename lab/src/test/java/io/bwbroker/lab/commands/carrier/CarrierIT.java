@@ -262,9 +262,16 @@ class CarrierIT {
     private void checkExportedMetrics() throws IOException {
         try (LocalCluster cluster = LocalCluster.open(directory.resolve("core"));
                 OperatorClient operator = new Connection(directory.resolve("core"), null).openOperator("core")) {
-            String metrics = cluster.listNodes().stream()
-                    .map(node -> operator.getDomainMetrics(URI.create(node.url())))
-                    .collect(Collectors.joining());
+            Instant deadline = Instant.now().plus(Duration.ofMinutes(2));
+            String scraped = "";
+            // A scrape lacks the counts of feeds until a leader's first scan is done.
+            while (!scraped.contains("bwbroker_impaired_feeds")) {
+                assertThat(Instant.now()).as("the counts of feeds").isBefore(deadline);
+                scraped = cluster.listNodes().stream()
+                        .map(node -> operator.getDomainMetrics(URI.create(node.url())))
+                        .collect(Collectors.joining());
+            }
+            String metrics = scraped;
             String rules = Files.readString(directory.resolve("home/share/alerts.yml"));
             assertThat(Pattern.compile("bwbroker_\\w+").matcher(rules).results())
                     .isNotEmpty()
