@@ -177,6 +177,28 @@ class MixedReleaseRestoreTest(test_data_loss.DataLossTestCase):
         self.assert_restore_is_whole(cluster.LAUNCHER, "a")
         self.wait_for_witnesses("b", "d")
 
+    def test_rotated_origin_recovers_from_old_neighbours(self) -> None:
+        self.upgrade_domains("a")
+        self.wait_for_witnesses("b", "d")
+        backup_file = self.cluster.work_directory / "earlier.backup"
+        self.run_carrier_command("a", "backup", backup_file)
+        request_ids = self.book_requests("before")
+        self.run_carrier_command("a", "rotate-secret")
+        request_ids += self.book_requests("after")
+        expected = [self.origin.call_until_final("GET", request_id).body for request_id in request_ids]
+
+        signal_nodes(self.cluster.list_nodes("a"), SIGKILL)
+        # Without the file, the restored domain must learn from its neighbours that it lacks a secret.
+        secrets_file = self.cluster.list_nodes("a")[0].data_directory.parents[2] / "secrets"
+        moved_file = secrets_file.rename(self.cluster.work_directory / "moved")
+        self.run_carrier_command("a", "restore", backup_file, "--replace-data")
+        self.cluster.start_nodes()
+        wait_until("a lacks a secret", lambda: bool(self.get_recovery("a")["missing_secret_ids"]), 60)
+        moved_file.rename(secrets_file)
+        self.run_carrier_command("a", "resume", "--wait", 60)
+
+        self.assertEqual([self.origin.call_until_final("GET", request_id).body for request_id in request_ids], expected)
+
     def test_old_origin_restores_from_upgraded_neighbours(self) -> None:
         self.assert_restore_is_whole(os.environ["OLD_LAUNCHER"], "b", "d")
 

@@ -71,6 +71,7 @@
 
 - [Recovery from the neighbours](decisions/recovery-from-neighbours.md)
 - [Rollback detection without a timeout](decisions/rollback-detection.md)
+- [Rotating the secret behind offers and receipts](decisions/secret-rotation.md)
 - [A recovery that loses nothing and ends](decisions/large-recovery.md)
 - [Recovering groups, replacements and outages](decisions/recovering-groups.md)
 - [Witnesses](decisions/witnesses.md)

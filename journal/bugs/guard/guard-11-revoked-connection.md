@@ -8,7 +8,7 @@
 
 **Fix.** The timeout check closes a connection that has carried no valid token for three quarters of the request timeout.
 
-**Cost and limits.** One token lookup for each connection every 2.5 s. The other two parts of guard-11 are open, and were not attempted: both need a new protocol.
-`DishonestNeighbourTest` shows the forged refusal. `known-bugs/core/backup_secret_survives_rotation.py` finds the same secret in the backups before and after the rotations of the token, the certificates and the CA.
+**Cost and limits.** One token lookup for each connection every 2.5 s. The secret in a backup can [now be rotated](../../decisions/secret-rotation.md).
+The forged refusal, which `DishonestNeighbourTest` shows, is open: it needs end-to-end signatures.
 
 **Test.** `TokenValidityTest.connectionClosesOnceItCarriesNoValidToken`.

@@ -663,6 +663,24 @@ paths:
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/secrets:
+    post:
+      operationId: addSecrets
+      tags: [operator]
+      summary: Rotate the secret behind offers and receipts
+      description: >-
+        The domain adds the secrets that it lacks, and activates the last of those, so a repetition changes nothing. Store a secret before the call,
+        because a recovery from an earlier state needs it. The answer is 409 if one of the `missing_secret_ids` of a recovery would stay missing.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SecretsRequest"}}}
+      responses:
+        "200":
+          description: The secret is active.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ActiveSecret"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/domain/last-backup:
     put:
       operationId: recordBackup
@@ -2024,6 +2042,29 @@ components:
         force:
           type: boolean
           description: Admit although a neighbour is not recovered. Its capacity may then be sold twice.
+    SecretsRequest:
+      type: object
+      additionalProperties: false
+      required: [secrets]
+      properties:
+        secrets:
+          type: array
+          description: Oldest first. Each is 128 random bits.
+          minItems: 1
+          maxItems: 256
+          items: {type: string, pattern: "^[0-9a-fA-F]{32}$"}
+        abandon_missing:
+          type: boolean
+          description: Gives up the secrets that stay missing, and with them all that they have signed or sealed.
+    ActiveSecret:
+      type: object
+      additionalProperties: true
+      required: [active_id, accepts_retired_secret]
+      properties:
+        active_id: {type: string, description: A fingerprint of the active secret.}
+        accepts_retired_secret:
+          type: boolean
+          description: A recovery from an earlier state is not finished, and still takes records that an earlier secret proves.
     Recovery:
       type: object
       additionalProperties: true
@@ -2047,6 +2088,10 @@ components:
         deposits_missing_until:
           $ref: "#/components/schemas/Time"
           description: The witnesses have dropped deposits from after the backup until this time.
+        missing_secret_ids:
+          type: array
+          description: The later secrets that the domain lacks. It scans no neighbour until `addSecrets` has them.
+          items: {type: string}
         blocked_links:
           type: array
           description: The links that are not sold during the time of a record that cannot be applied yet.

@@ -31,6 +31,7 @@ import picocli.CommandLine.Parameters;
             TokenCommand.class,
             SiteCustomersCommand.class,
             CertificateCommand.class,
+            RotateSecretCommand.class,
             PreferLeaderCommand.class,
             RestartCommand.class,
             ReplaceNodeCommand.class,

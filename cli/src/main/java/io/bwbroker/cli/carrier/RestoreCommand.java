@@ -77,6 +77,10 @@ final class RestoreCommand implements Callable<Integer> {
             new RestoredTokens(carrier, backup, now)
                     .updateTokens(nodes.getFirst().bootstrapFile());
             backup.suspendAdmission(!keepsAdmitting);
+            SecretsFile secrets = new SecretsFile(carrier);
+            if (backup.addSecrets(secrets.readSecrets(), now)) {
+                System.out.println("Added the later secrets from " + secrets.path() + ".");
+            }
             Files.writeString(carrier.getFiles().getRestoreTermFile(), position.term() + "\n");
             // All old state goes first, so that an interrupted restore never leaves both kinds.
             for (Path dataDirectory : usedDirectories) {

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.Poller;
 import io.bwbroker.client.OperatorClient;
+import io.bwbroker.core.recovery.SecretRotation;
+import io.bwbroker.core.signalling.Keyring;
 import io.bwbroker.proto.Terms;
 import java.io.IOException;
 import java.time.Duration;
@@ -53,8 +55,12 @@ final class ResumeCommand implements Callable<Integer> {
         try (OperatorClient operator = carrier.openOperator()) {
             Poller.Source<JsonNode> reports = () -> operator.call("GET", "/v1/domain/recovery", null);
             JsonNode initial = reports.readValue();
-            JsonNode before =
-                    new Poller(Duration.ofSeconds(timeoutS), POLL_INTERVAL_MS).pollValue(reports, this::endsWait);
+            Poller poller = new Poller(Duration.ofSeconds(timeoutS), POLL_INTERVAL_MS);
+            JsonNode before = poller.pollValue(reports, report -> lacksSecrets(report) || endsWait(report));
+            if (lacksSecrets(before)) {
+                addMissingSecrets(operator, before);
+                before = poller.pollValue(reports, this::endsWait);
+            }
             checkConfigurationLoss(initial, before);
             if (isRecovering(before) && !force) {
                 throw new CommandException("the domain has not recovered: " + String.join("; ", listProblems(before))
@@ -101,6 +107,29 @@ final class ResumeCommand implements Callable<Integer> {
         }
         System.out.println("The domain admits new reservations.");
         return 0;
+    }
+
+    private static boolean lacksSecrets(JsonNode report) {
+        return !report.path("missing_secret_ids").isEmpty();
+    }
+
+    private void addMissingSecrets(OperatorClient operator, JsonNode report) throws IOException {
+        SecretsFile file = new SecretsFile(carrier);
+        List<String> storedIds = SecretRotation.formatIds(file.readSecrets().stream()
+                .map(secret -> Keyring.addId(secret).getId())
+                .toList());
+        List<String> missingIds = report.path("missing_secret_ids")
+                .valueStream()
+                .map(JsonNode::asText)
+                .filter(id -> !storedIds.contains(id))
+                .toList();
+        if (!missingIds.isEmpty()) {
+            throw new CommandException(
+                    "the domain has lost the secrets " + missingIds + ", and " + file.path()
+                            + " lacks them. Put the file of the last `carrier rotate-secret` there. If it is lost, `carrier rotate-secret --abandon-missing` gives up all that they have signed or sealed");
+        }
+        operator.call("POST", "/v1/domain/secrets", Map.of("secrets", file.readTexts()));
+        System.out.println("Added the later secrets from " + file.path() + ".");
     }
 
     private boolean endsWait(JsonNode report) {

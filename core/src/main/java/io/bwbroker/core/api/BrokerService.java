@@ -10,6 +10,7 @@ import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Secret;
 import io.bwbroker.proto.Termination;
 import io.bwbroker.proto.WriteOffResult;
 import java.util.List;
@@ -102,6 +103,13 @@ public interface BrokerService {
 
     /** Ends the suspension that follows a restore or a rollback. It fails if something is missing that {@code options} do not give up. */
     void resumeAdmission(String actor, ResumeOptions options, Consumer<Reply<RecoveryReport>> callback);
+
+    /**
+     * Adds those of {@code secrets} that the domain lacks, and replies once the last of those is active. It fails if a secret of a lost state
+     * stays missing, unless {@code abandonsMissing}.
+     */
+    void addSecrets(
+            String actor, List<Secret> secrets, boolean abandonsMissing, Consumer<Reply<SecretReport>> callback);
 
     void getWitnesses(Consumer<Reply<WitnessReport>> callback);
 

@@ -15,6 +15,7 @@ import java.util.Set;
  * @param followsRestore whether a restore, rather than a rollback, has suspended the domain
  * @param awaitedWitnesses the witnesses that have not answered, while too few others have
  * @param missingDepositsUntilMs the witnesses have dropped deposits that the domain lacks until this time, or 0
+ * @param missingSecretIds the secrets of the lost state that the operator must add
  * @param conflicts the first of the records that cannot be applied or verified
  * @param blockedLinks the links that are not sold during the time of such a record
  */
@@ -27,6 +28,7 @@ public record RecoveryReport(
         boolean followsRestore,
         List<String> awaitedWitnesses,
         long missingDepositsUntilMs,
+        List<String> missingSecretIds,
         Map<String, NeighbourState> neighbours,
         List<Conflict> conflicts,
         List<String> blockedLinks) {

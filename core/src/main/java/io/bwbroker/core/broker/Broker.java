@@ -10,6 +10,7 @@ import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.api.ResumeOptions;
+import io.bwbroker.core.api.SecretReport;
 import io.bwbroker.core.api.StateMachine;
 import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.core.api.WitnessReport;
@@ -32,6 +33,7 @@ import io.bwbroker.core.origin.reroutes.RiskGroupMonitor;
 import io.bwbroker.core.recovery.CallGuard;
 import io.bwbroker.core.recovery.RecoveryManager;
 import io.bwbroker.core.recovery.RecoveryPhase;
+import io.bwbroker.core.recovery.SecretRotation;
 import io.bwbroker.core.recovery.StartupGate;
 import io.bwbroker.core.signalling.BorderChannel;
 import io.bwbroker.core.signalling.Participant;
@@ -55,6 +57,7 @@ import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Secret;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
 import io.bwbroker.proto.WriteOffResult;
@@ -566,6 +569,26 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public void resumeAdmission(String actor, ResumeOptions resumeOptions, Consumer<Reply<RecoveryReport>> callback) {
         handleCall(callback, (leader, call) -> leader.recovery.resumeAdmission(actor, resumeOptions, call));
+    }
+
+    @Override
+    public void addSecrets(
+            String actor, List<Secret> secrets, boolean abandonsMissing, Consumer<Reply<SecretReport>> callback) {
+        handleGatedCall(callback, (leader, call) -> {
+            boolean lackedSecrets = state.getHeaderView().getRecovery().getMissingSecretIdsCount() > 0;
+            SecretRotation rotation = leader.recovery.getSecretRotation();
+            rotation.addSecrets(
+                    actor,
+                    secrets,
+                    abandonsMissing,
+                    () -> call.completeAfterBarrier(new Reply.Success<>(rotation.createReport())));
+            if (lackedSecrets) {
+                // Each evidence may replace the handlers.
+                sessions.listConnected()
+                        .forEach(id ->
+                                Objects.requireNonNull(leadership).recovery.reexamineEvidence(id));
+            }
+        });
     }
 
     @Override

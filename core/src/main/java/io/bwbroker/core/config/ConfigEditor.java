@@ -125,6 +125,7 @@ public final class ConfigEditor {
             case SET_CA_CERTIFICATES ->
                 own.clearCaCertificates()
                         .addAllCaCertificates(change.getSetCaCertificates().getCertificatesList());
+            case ADD_SECRETS -> {}
             case SET_PREFERRED_LEADERS -> result.setPreferredLeaders(change.getSetPreferredLeaders());
             case PUT_OUTAGE ->
                 result.clearOutages()

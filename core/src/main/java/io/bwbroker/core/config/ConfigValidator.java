@@ -127,6 +127,7 @@ public final class ConfigValidator {
                     REMOVE_LINK,
                     REMOVE_SITE,
                     REMOVE_DESCRIPTOR,
+                    ADD_SECRETS,
                     CHANGE_NOT_SET -> {}
         }
         return changed;

@@ -1,12 +1,13 @@
 package io.bwbroker.core.recovery;
 
-import com.google.errorprone.annotations.Immutable;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.ReleaseStatuses;
-import io.bwbroker.core.signalling.OfferSigner;
+import io.bwbroker.core.signalling.Keyring;
+import io.bwbroker.core.signalling.Keyring.Keys;
+import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.signalling.ReceiptSealer;
 import io.bwbroker.core.signalling.SignalValidator;
 import io.bwbroker.core.signalling.Takeovers;
@@ -14,20 +15,27 @@ import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.CommitReceipt;
+import io.bwbroker.proto.DeferredRecord;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.ReleaseReceipt;
-import io.bwbroker.proto.StateHeader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Shows an attempt record to a neighbour, and verifies what a neighbour shows. */
-@Immutable
-record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) {
-    BorderRecords(String domainId, StateHeader header) {
-        this(domainId, new OfferSigner(header), new ReceiptSealer(header));
-    }
+/**
+ * Shows an attempt record to a neighbour, and verifies what a neighbour shows. Only {@link #createRecord} and {@link #convertDeferredRecord} are thread-safe.
+ */
+record BorderRecords(String domainId, Keyring keyring, LeaderLog log, Participant participant) {
+    /** The part of a neighbour's record that proves the commit. */
+    private record Commit(
+            LocalAttempt local,
+            CommitReceipt receipt,
+            List<Offer> downstreamOffers,
+            List<ByteString> commitReceipts,
+            boolean fromDownstream) {}
 
     /** The result holds, in the clear, only what the signals of the attempt have carried across that border. */
     BorderRecord createRecord(AttemptRecord attemptRecord, String neighbourId) {
@@ -37,8 +45,9 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                 .addAllCommitReceipts(ReceiptSealer.limitSize(attemptRecord.getCommitReceiptsList()))
                 .addAllReleaseReceipts(ReceiptSealer.limitSize(attemptRecord.getReleaseReceiptsList()));
         if (hold.getUpstreamDomain().equals(neighbourId)) {
-            record.addOffers(
-                    signer.signOffer(hold.getAttempt(), hold.getOffer(), attemptRecord.getDownstreamOffersList()));
+            record.addOffers(keyring.getKeys(hold)
+                    .signer()
+                    .signOffer(hold.getAttempt(), hold.getOffer(), attemptRecord.getDownstreamOffersList()));
             if (ReleaseStatuses.isCredited(attemptRecord)) {
                 record.addAllReleaseTimesS(Billing.listReleaseTimesS(attemptRecord))
                         .setTakeoverS(Takeovers.getAttestedTimeS(attemptRecord))
@@ -64,11 +73,54 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
         if (local == null) {
             return null;
         }
+        Commit commit = verifyCommit(local, record, neighbourId, keyring.listAcceptedKeys());
+        Hold known = commit == null && keyring.listKeys().size() > 1 ? findHold(local) : null;
+        if (known != null) {
+            commit = verifyCommit(local, record, neighbourId, keyring.listAcceptedKeys(known));
+        }
+        return commit == null ? null : addAcceptedRelease(commit, record);
+    }
+
+    /** {@link #verifyRecord} has accepted the record of {@code row}, maybe because of a hold that has ended since. */
+    VerifiedRecord verifyDeferredRecord(DeferredRecord row) {
+        return addAcceptedRelease(verifyDeferredCommit(row), row.getRecord());
+    }
+
+    /** As {@link VerifiedRecord#toAttemptRecord}, which needs no release receipt opened. */
+    AttemptRecord convertDeferredRecord(DeferredRecord row) {
+        return addRelease(verifyDeferredCommit(row), row.getRecord(), _ -> List.of())
+                .toAttemptRecord();
+    }
+
+    private Commit verifyDeferredCommit(DeferredRecord row) {
+        LocalAttempt local = LocalAttempt.parseStored(row.getRecord().getAttempt(), domainId);
+        return Objects.requireNonNull(
+                verifyCommit(local, row.getRecord(), row.getNeighbour(), keyring.listKeys()),
+                "a deferred record is not authentic");
+    }
+
+    private @Nullable Hold findHold(LocalAttempt local) {
+        AttemptRecord stored = log.findAttemptRecord(local.key());
+        return stored != null && stored.hasHold() ? stored.getHold() : participant.findHold(local);
+    }
+
+    private @Nullable Commit verifyCommit(
+            LocalAttempt local, BorderRecord record, String neighbourId, List<Keys> candidates) {
+        for (Keys keys : candidates) {
+            Commit commit = verifyCommit(local, record, neighbourId, keys);
+            if (commit != null) {
+                return commit;
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Commit verifyCommit(LocalAttempt local, BorderRecord record, String neighbourId, Keys keys) {
         List<Offer> offers = record.getOffersList();
         List<ByteString> receipts = ReceiptSealer.limitSize(record.getCommitReceiptsList());
         int downstreamCount = local.attempt().getDomainsCount() - local.index() - 1;
         if (neighbourId.equals(local.getUpstreamDomain()) && offers.size() == downstreamCount + 1) {
-            return verifyVote(local.withContext(record.getContext()), record, receipts);
+            return verifyVote(local.withContext(record.getContext()), record, receipts, keys);
         }
         // Any neighbour may return the deposit of an attempt within this domain.
         if ((neighbourId.equals(local.getDownstreamDomain()) || local.getDomainCount() == 1)
@@ -76,15 +128,15 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
             // This domain's receipt is normally at its index in the path.
             for (int count = 0; count < receipts.size(); count++) {
                 int i = Math.floorMod(local.index() - count, receipts.size());
-                CommitReceipt receipt = sealer.openCommit(local.key(), offers, receipts.get(i));
+                CommitReceipt receipt =
+                        keys.addHoldSecretId(keys.sealer().openCommit(local.key(), offers, receipts.get(i)));
                 if (receipt != null) {
-                    return addRelease(
+                    return new Commit(
                             local.withContext(receipt.getUnverifiedContext()),
                             receipt,
                             offers,
                             receipts.subList(0, i + 1),
-                            record,
-                            true);
+                            /* fromDownstream= */ true);
                 }
             }
         }
@@ -92,10 +144,10 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
     }
 
     /**
-     * Returns {@code record} with this domain's commit receipt, if it is the release of a commit that {@code log} has. Format version 1 has
+     * Returns {@code record} with this domain's commit receipt, if it is the release of a commit that this domain has. Format version 1 has
      * neither sealed nor kept receipts, and the stored commit proves as much. The release still needs its own receipt.
      */
-    BorderRecord addMissingReceipt(BorderRecord record, LeaderLog log) {
+    BorderRecord addMissingReceipt(BorderRecord record) {
         LocalAttempt local =
                 record.getReleaseReceiptsCount() == 0 ? null : LocalAttempt.parse(record.getAttempt(), domainId);
         AttemptRecord stored = local == null ? null : log.findAttemptRecord(local.key());
@@ -117,14 +169,16 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
     VerifiedRecord convertDepositedRelease(AttemptRecord deposited, CommitReceipt receipt) {
         LocalAttempt local = LocalAttempt.parseStored(deposited.getHold().getAttempt(), domainId);
         ReleaseReceipt ownRelease = addRelease(
-                        local,
-                        receipt,
-                        deposited.getDownstreamOffersList(),
-                        deposited.getCommitReceiptsList(),
+                        new Commit(
+                                local,
+                                receipt,
+                                deposited.getDownstreamOffersList(),
+                                deposited.getCommitReceiptsList(),
+                                /* fromDownstream= */ false),
                         BorderRecord.newBuilder()
                                 .addAllReleaseReceipts(deposited.getReleaseReceiptsList())
                                 .build(),
-                        /* fromDownstream= */ false)
+                        _ -> keyring.listKeys())
                 .ownRelease();
         return new VerifiedRecord(
                 local,
@@ -143,18 +197,19 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
     }
 
     ByteString sealCommit(LocalAttempt local, CommitReceipt receipt, List<Offer> downstreamOffers) {
-        return sealer.sealCommit(local.key(), downstreamOffers, receipt);
+        return keyring.sealCommit(local.key(), downstreamOffers, receipt.toBuilder());
     }
 
-    private @Nullable VerifiedRecord verifyVote(LocalAttempt local, BorderRecord record, List<ByteString> receipts) {
+    private @Nullable Commit verifyVote(LocalAttempt local, BorderRecord record, List<ByteString> receipts, Keys keys) {
         Offer offer = record.getOffers(0).toBuilder().clearMac().clearPartsMac().build();
         List<Offer> downstreamOffers = record.getOffersList().subList(1, record.getOffersCount());
-        Offer signed = signer.signOffer(local.key(), offer, downstreamOffers);
+        Offer signed = keys.signer().signOffer(local.key(), offer, downstreamOffers);
         if (signed.getMac() != record.getOffers(0).getMac()
                 || signed.getPartsMac() != record.getOffers(0).getPartsMac()) {
             return null;
         }
-        CommitReceipt.Builder content = CommitReceipt.newBuilder().setOffer(offer);
+        CommitReceipt.Builder content =
+                CommitReceipt.newBuilder().setOffer(offer).setHoldSecretId(keys.id());
         if (record.hasContext()) {
             content.setUnverifiedContext(
                     record.getContext().toBuilder().clearSiblings().clearOriginReceipt());
@@ -164,24 +219,47 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
         if (!local.isLast()) {
             commitReceipts.add(sealCommit(local, receipt, downstreamOffers));
         }
-        return addRelease(local, receipt, downstreamOffers, commitReceipts, record, false);
+        return new Commit(local, receipt, downstreamOffers, commitReceipts, /* fromDownstream= */ false);
+    }
+
+    /** A retired secret proves no release, so it opens only the receipts that this domain has stored. */
+    private VerifiedRecord addAcceptedRelease(Commit commit, BorderRecord record) {
+        List<Keys> accepted = keyring.listAcceptedKeys();
+        AttemptRecord stored = record.getReleaseReceiptsCount() > 0
+                        && accepted.size() < keyring.listKeys().size()
+                ? log.findAttemptRecord(commit.local.key())
+                : null;
+        return addRelease(
+                commit,
+                record,
+                receipt -> stored != null && stored.getReleaseReceiptsList().contains(receipt)
+                        ? keyring.listAcceptedKeys(stored.getHold())
+                        : accepted);
+    }
+
+    private static ReleaseReceipt openRelease(LocalAttempt local, ByteString sealed, List<Keys> candidates) {
+        for (Keys keys : candidates) {
+            ReleaseReceipt release = keys.sealer().openRelease(local.key(), sealed);
+            if (!release.equals(ReleaseReceipt.getDefaultInstance())) {
+                return release;
+            }
+        }
+        return ReleaseReceipt.getDefaultInstance();
     }
 
     /** A release frees capacity and refunds money, so it needs this domain's own receipt from either side. */
     private VerifiedRecord addRelease(
-            LocalAttempt local,
-            CommitReceipt receipt,
-            List<Offer> downstreamOffers,
-            List<ByteString> commitReceipts,
-            BorderRecord record,
-            boolean fromDownstream) {
+            Commit commit, BorderRecord record, Function<ByteString, List<Keys>> keysByReceipt) {
+        LocalAttempt local = commit.local;
+        CommitReceipt receipt = commit.receipt;
+        List<Offer> downstreamOffers = commit.downstreamOffers;
         List<ByteString> releaseReceipts = ReceiptSealer.limitSize(record.getReleaseReceiptsList());
         List<Long> timesS = new ArrayList<>();
         List<Long> extraCreditsMicros = List.of();
         ReleaseReceipt ownRelease = ReleaseReceipt.getDefaultInstance();
         ReleaseReceipt latest = ReleaseReceipt.getDefaultInstance();
         for (ByteString sealed : releaseReceipts) {
-            ReleaseReceipt release = sealer.openRelease(local.key(), sealed);
+            ReleaseReceipt release = openRelease(local, sealed, keysByReceipt.apply(sealed));
             if (release.getCreditDeferred() && !timesS.isEmpty()) {
                 continue;
             }
@@ -207,7 +285,7 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                     .build();
         }
         // The downstream domains state their own times and disruptions, as in RELEASED.
-        if (fromDownstream
+        if (commit.fromDownstream
                 && timesS.size() == 1
                 && record.getReleaseTimesSCount() == downstreamOffers.size()
                 && record.getReleaseTimesSList().stream().allMatch(SignalValidator::isValidTime)
@@ -254,7 +332,7 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                 local,
                 receipt,
                 downstreamOffers,
-                commitReceipts,
+                commit.commitReceipts,
                 timesS,
                 extraCreditsMicros,
                 releaseReceipts,

@@ -144,7 +144,7 @@ final class DeferredRecords {
         return Stream.of(local.getDownstreamDomain(), local.getUpstreamDomain())
                 .filter(this::hasRecordsOf)
                 .flatMap(id -> Stream.ofNullable(findRow(createKey(id, local))))
-                .map(row -> verifyRow(records, row))
+                .map(row -> records.verifyDeferredRecord(row))
                 .toList();
     }
 
@@ -238,11 +238,6 @@ final class DeferredRecords {
         }
     }
 
-    static VerifiedRecord verifyRow(BorderRecords records, DeferredRecord row) {
-        return Objects.requireNonNull(
-                records.verifyRecord(row.getRecord(), row.getNeighbour()), "a deferred record is not authentic");
-    }
-
     static Page<DeferredRecord> readPage(History history, ByteString cursor) {
         return history.listPage(
                 Table.DEFERRED_RECORD,
@@ -253,7 +248,7 @@ final class DeferredRecords {
     }
 
     private void retryRecord(DeferredRecord row) {
-        VerifiedRecord record = verifyRow(records, row);
+        VerifiedRecord record = records.verifyDeferredRecord(row);
         ImportFailure failure = importer.apply(record);
         if (failure == null) {
             log.append(LogRecord.newBuilder()

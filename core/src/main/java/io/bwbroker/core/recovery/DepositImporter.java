@@ -14,11 +14,12 @@ import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.origin.feeds.OutageEventRebuilder;
 import io.bwbroker.core.origin.rebuild.DecisionRebuilder;
 import io.bwbroker.core.origin.rebuild.DepositRebuilder;
-import io.bwbroker.core.signalling.ReceiptSealer;
+import io.bwbroker.core.signalling.Keyring;
 import io.bwbroker.core.signalling.ReservationReceipts;
 import io.bwbroker.core.state.ConfigChanges;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.SecretTable;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.witness.WitnessReplicator;
 import io.bwbroker.proto.Attempt;
@@ -60,14 +61,14 @@ record DepositImporter(
         LeaderLog log,
         StoreReader reader,
         ConfigChanges configChanges,
-        ReceiptSealer sealer,
+        Keyring keyring,
         DepositRebuilder rebuilder,
         WitnessReplicator replicator,
         RecordImporter importer) {
 
     /** Returns a position that this domain's history lacks if it has signed {@code last} and lost it, and otherwise the empty one. */
     LogCounters findLostPosition(DepositChunk last) {
-        return sealer.hasSignedDeposit(last) && findChunk(last.getId()) == null
+        return keyring.hasSignedDeposit(last) && findChunk(last.getId()) == null
                 ? LogCounters.newBuilder()
                         .setEpoch(Deposits.getEpoch(last.getId()))
                         .setRecordCount(Long.MAX_VALUE)
@@ -80,7 +81,7 @@ record DepositImporter(
         if (findChunk(sealed.getId()) != null) {
             return true;
         }
-        DepositChunk chunk = sealer.openDeposit(sealed);
+        DepositChunk chunk = keyring.openDeposit(sealed);
         if (chunk == null) {
             return false;
         }
@@ -169,8 +170,10 @@ record DepositImporter(
             updateRow(id, local.getAttemptRecordKey(), row -> row.setAttemptRecord(released));
         }
         if (!local.isOrigin() || log.findAttemptRecord(local.key()) != null) {
+            long secretId = released.getHold().getSecretId();
             CommitReceipt receipt = CommitReceipt.newBuilder()
                     .setOffer(released.getHold().getOffer())
+                    .setHoldSecretId(secretId == 0 ? SecretTable.FIRST_ID : secretId)
                     .build();
             importer.importRecord(
                     importer.records().convertDepositedRelease(Adjustments.removeAdjustments(released), receipt),
@@ -277,7 +280,7 @@ record DepositImporter(
         }
         BorderRecord.Builder record = BorderRecord.newBuilder()
                 .setAttempt(attempt)
-                .addCommitReceipts(sealer.sealCommit(attempt, List.of(), receipt.build()));
+                .addCommitReceipts(keyring.sealCommit(attempt, List.of(), receipt));
         if (attemptRecord.hasReleasedAtS()) {
             ReleaseReceipt.Builder release = ReleaseReceipt.newBuilder()
                     .addReleaseTimesS(attemptRecord.getReleasedAtS())
@@ -288,7 +291,7 @@ record DepositImporter(
             if (deposited.hasGroupRelease()) {
                 release.setGroupRelease(deposited.getGroupRelease());
             }
-            record.addReleaseReceipts(sealer.sealRelease(attempt, release.build()));
+            record.addReleaseReceipts(keyring.getSealer().sealRelease(attempt, release.build()));
         }
         return record.build();
     }
@@ -321,7 +324,7 @@ record DepositImporter(
 
     /** Returns whether this domain has sealed {@code sealed}, and lacks it. */
     boolean isLost(DepositChunk sealed) {
-        return findChunk(sealed.getId()) == null && sealer.openDeposit(sealed) != null;
+        return findChunk(sealed.getId()) == null && keyring.openDeposit(sealed) != null;
     }
 
     private @Nullable DepositChunk findChunk(long id) {

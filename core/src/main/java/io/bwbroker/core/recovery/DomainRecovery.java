@@ -96,7 +96,7 @@ final class DomainRecovery {
         deferred = new DeferredRecords(state, reader, records, this::tryImport);
         staged = new StagedDeposits(state, reader, this::importChunk, this::onStagedChunksImported);
         missingDeposits =
-                new MissingDeposits(reader, records.sealer(), directory.sessions(), directory.witnesses(), staged);
+                new MissingDeposits(reader, records.keyring(), directory.sessions(), directory.witnesses(), staged);
         progressCheck = scheduler.createPeriodicCheck(this::checkProgress);
         getState()
                 .getScansList()
@@ -267,6 +267,18 @@ final class DomainRecovery {
         }
     }
 
+    List<Long> listMissingSecretIds() {
+        return getState().getMissingSecretIdsList();
+    }
+
+    /** Keeps the suspended domain from scanning until it has the secrets with {@code ids}. */
+    void recordMissingSecrets(List<Long> ids) {
+        appendState(getState().toBuilder()
+                .addAllMissingSecretIds(ids.stream()
+                        .filter(id -> !listMissingSecretIds().contains(id))
+                        .toList()));
+    }
+
     /** Recovers from {@code neighbourId} without a suspension. */
     void rescanNeighbour(String neighbourId) {
         if (!isPending(neighbourId)) {
@@ -321,6 +333,13 @@ final class DomainRecovery {
     }
 
     private void checkResumeOptions(ResumeOptions options) {
+        if (!listMissingSecretIds().isEmpty()) {
+            throw new InvalidInputException(
+                    Reply.Kind.CONFLICT,
+                    "",
+                    "the domain lacks the secrets " + SecretRotation.formatIds(listMissingSecretIds())
+                            + "; add or abandon them with POST /v1/domain/secrets");
+        }
         List<String> pending = listUnrecoveredNeighbours();
         if (isSuspended() && !pending.isEmpty() && !options.force()) {
             throw new InvalidInputException(
@@ -397,6 +416,7 @@ final class DomainRecovery {
                 isSuspended() && !getState().getFollowsRollback(),
                 List.copyOf(Sets.union(listUnscannedWitnesses(), gate.listAwaitedWitnesses())),
                 findGapEndMs(),
+                SecretRotation.formatIds(listMissingSecretIds()),
                 neighbours,
                 Stream.concat(
                                 scansByNeighbour.values().stream().flatMap(NeighbourScan::streamProblems),
@@ -438,7 +458,7 @@ final class DomainRecovery {
 
     /** Returns false if this domain may lack {@code record}, and cannot verify it. */
     private boolean importRecord(String neighbourId, BorderRecord received) {
-        BorderRecord record = records.addMissingReceipt(received, importer.log());
+        BorderRecord record = records.addMissingReceipt(received);
         if (record.hasDepositChunk()) {
             if (!mayImportChunks() && deposits.isLost(record.getDepositChunk())) {
                 staged.addChunk(neighbourId, record.getDepositChunk());
@@ -525,7 +545,9 @@ final class DomainRecovery {
         if (!isActive()) {
             return false;
         }
-        listPendingNeighbours().forEach(neighbourId -> getScan(neighbourId).ensureRequested());
+        if (listMissingSecretIds().isEmpty()) {
+            listPendingNeighbours().forEach(neighbourId -> getScan(neighbourId).ensureRequested());
+        }
         if (mayImportChunks()) {
             staged.importChunks();
         }

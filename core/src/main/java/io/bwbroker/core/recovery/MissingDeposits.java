@@ -4,7 +4,7 @@ import com.google.common.collect.ImmutableSortedSet;
 import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.store.StoreKeys;
-import io.bwbroker.core.signalling.ReceiptSealer;
+import io.bwbroker.core.signalling.Keyring;
 import io.bwbroker.core.signalling.SessionTable;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.witness.DepositStore;
@@ -20,15 +20,11 @@ import java.util.stream.Stream;
 
 /** Finds the deposits that a recovery lacks because every witness has dropped them. */
 record MissingDeposits(
-        StoreReader reader,
-        ReceiptSealer sealer,
-        SessionTable sessions,
-        WitnessTable witnesses,
-        StagedDeposits staged) {
+        StoreReader reader, Keyring keyring, SessionTable sessions, WitnessTable witnesses, StagedDeposits staged) {
     /** Keeps what {@code neighbourId} has dropped, so that the next leader needs no evidence to know it. */
     void recordDroppedChunk(String neighbourId, RecoveryState.Builder recovery) {
         DepositChunk dropped = sessions.getEvidence(neighbourId).getLastDroppedDeposit();
-        if (sealer.hasSignedDeposit(dropped) && isMissing(dropped)) {
+        if (keyring.hasSignedDeposit(dropped) && isMissing(dropped)) {
             recovery.putDroppedDeposits(neighbourId, dropped);
         }
     }

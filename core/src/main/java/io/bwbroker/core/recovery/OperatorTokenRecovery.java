@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.config.Credentials;
 import io.bwbroker.core.model.names.Tokens;
 import io.bwbroker.core.model.store.StoreKeys.Table;
-import io.bwbroker.core.signalling.ReceiptSealer;
+import io.bwbroker.core.signalling.Keyring;
 import io.bwbroker.core.state.ConfigChanges;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.ConfigChangeEntry;
@@ -15,18 +15,20 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Puts the operator tokens into the log position, and takes them back after a rollback, because only an operator can end the suspension. */
-record OperatorTokenRecovery(ConfigChanges changes, ReceiptSealer sealer) {
+record OperatorTokenRecovery(ConfigChanges changes, Keyring keyring) {
     private static final String ACTOR = "(recovery)";
 
     ByteString sealTokens() {
-        return sealer.sealTokens(OperatorTokens.newBuilder()
-                .addAllCredentials(listOperatorTokens())
-                .build());
+        return keyring.getSealer()
+                .sealTokens(OperatorTokens.newBuilder()
+                        .addAllCredentials(listOperatorTokens())
+                        .build());
     }
 
     /** Makes the operator tokens those of the lost {@code position}. A change that the operator has made since then stands. */
     void importTokens(LogCounters position) {
-        OperatorTokens tokens = sealer.openTokens(position.getOperatorTokens());
+        OperatorTokens tokens =
+                keyring.openWithAcceptedKeys(keys -> keys.sealer().openTokens(position.getOperatorTokens()));
         if (tokens == null) {
             return;
         }

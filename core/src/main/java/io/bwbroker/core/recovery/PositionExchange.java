@@ -1,10 +1,9 @@
 package io.bwbroker.core.recovery;
 
-import com.google.common.hash.HashFunction;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bwbroker.core.model.store.StoreKeys.Table;
-import io.bwbroker.core.signalling.DerivedKey;
+import io.bwbroker.core.signalling.Keyring;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.RecoveryStates;
@@ -38,7 +37,7 @@ final class PositionExchange {
     private final DomainState state;
     private final LeaderLog log;
     private final Scheduler scheduler;
-    private final HashFunction mac;
+    private final Keyring keyring;
     private final OperatorTokenRecovery tokens;
     private final WitnessTable witnesses;
 
@@ -52,13 +51,14 @@ final class PositionExchange {
             LeaderLog log,
             Scheduler scheduler,
             WitnessTable witnesses,
-            OperatorTokenRecovery tokens) {
+            OperatorTokenRecovery tokens,
+            Keyring keyring) {
         this.state = state;
         this.log = log;
         this.scheduler = scheduler;
         this.witnesses = witnesses;
         this.tokens = tokens;
-        mac = DerivedKey.LOG_POSITION.createMac(state.getHeader());
+        this.keyring = keyring;
         announced = getPosition();
     }
 
@@ -75,7 +75,9 @@ final class PositionExchange {
     /** Returns the empty position unless this domain has signed {@code signed}. */
     LogCounters verifyPosition(ByteString signed) {
         if (signed.size() < Long.BYTES
-                || !signPosition(signed.substring(Long.BYTES)).equals(signed)) {
+                || keyring.listAcceptedKeys().stream()
+                        .noneMatch(keys ->
+                                signPosition(signed.substring(Long.BYTES), keys).equals(signed))) {
             return LogCounters.getDefaultInstance();
         }
         try {
@@ -166,21 +168,23 @@ final class PositionExchange {
                 .setWitnesses(witnesses.getSet())
                 .addAllNeighbourIds(state.getConfig().getTopology().getNeighbours(state.getDomainId()))
                 .setOperatorTokens(tokens.sealTokens());
+        SecretLists.addSecretIds(position, keyring);
         if (isTooLarge(position)) {
             position.clearOperatorTokens();
         }
         if (isTooLarge(position)) {
             position.clearNeighbourIds();
         }
-        return signPosition(position.build().toByteString());
+        return signPosition(position.build().toByteString(), keyring.getActiveKeys());
     }
 
     private static boolean isTooLarge(LogCounters.Builder position) {
         return Long.BYTES + position.build().getSerializedSize() > DepositStore.MAX_POSITION_BYTES;
     }
 
-    private ByteString signPosition(ByteString position) {
-        return ByteString.copyFrom(mac.hashBytes(position.toByteArray()).asBytes())
+    private static ByteString signPosition(ByteString position, Keyring.Keys keys) {
+        return ByteString.copyFrom(
+                        keys.positionMac().hashBytes(position.toByteArray()).asBytes())
                 .concat(position);
     }
 

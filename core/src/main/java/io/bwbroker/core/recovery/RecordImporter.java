@@ -306,6 +306,7 @@ record RecordImporter(
                                     local, allocation.build(), record.receipt().getOffer()),
                     record);
         }
+        hold = records.keyring().assignSecret(hold, record.receipt());
         if (!record.ownRelease().getAbandoned()) {
             freeReplacedAllocations(hold);
         }

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Borders;
-import io.bwbroker.core.signalling.OfferSigner;
+import io.bwbroker.core.signalling.Keyring;
 import io.bwbroker.core.signalling.ReplacementProofs;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
@@ -31,14 +31,14 @@ final class RecoveredReplacements {
 
     private final DomainState state;
     private final LeaderLog log;
-    private final OfferSigner signer;
+    private final Keyring keyring;
     /** The replacements that wait for the old attempt record, by its attempt. */
     private final Map<ByteString, VerifiedRecord> waitingRecords = new HashMap<>();
 
-    RecoveredReplacements(DomainState state, LeaderLog log) {
+    RecoveredReplacements(DomainState state, LeaderLog log, Keyring keyring) {
         this.state = state;
         this.log = log;
-        this.signer = new OfferSigner(state.getHeader());
+        this.keyring = keyring;
     }
 
     /** Returns true, and remembers {@code record}, if it replaces an attempt through this domain that is not recovered. */
@@ -120,7 +120,7 @@ final class RecoveredReplacements {
         if (receipt.hasContext()) {
             return Replacement.newBuilder().setCreditMicros(receipt.getReplacedCreditMicros());
         }
-        AttemptRecord old = ReplacementProofs.findReplacedAttemptRecord(record.local(), findAttemptRecord, signer);
+        AttemptRecord old = ReplacementProofs.findReplacedAttemptRecord(record.local(), findAttemptRecord, keyring);
         return old == null
                 ? null
                 : Billing.computeReplacement(

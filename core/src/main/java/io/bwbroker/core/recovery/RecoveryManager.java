@@ -13,6 +13,7 @@ import io.bwbroker.core.origin.Origin;
 import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.origin.rebuild.ReservationRebuilder;
 import io.bwbroker.core.signalling.BorderChannel;
+import io.bwbroker.core.signalling.Keyring;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.signalling.SessionTable;
 import io.bwbroker.core.signalling.SignalFilter;
@@ -26,10 +27,13 @@ import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.witness.WitnessTable;
 import io.bwbroker.core.witness.Witnesses;
 import io.bwbroker.proto.BorderMessage;
+import io.bwbroker.proto.ConfigChangeEntry;
+import io.bwbroker.proto.Evidence;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.RecoveryChange;
 import io.bwbroker.proto.RecoveryState;
+import io.bwbroker.proto.Secret;
 import io.bwbroker.proto.StateHeader;
 import java.util.List;
 import java.util.function.Consumer;
@@ -51,6 +55,7 @@ public final class RecoveryManager implements SignalFilter {
     private final PositionExchange positions;
     private final WitnessTable witnessTable;
     private final Witnesses witnesses;
+    private final SecretRotation rotation;
     private final Runnable positionPublisher;
     private final RecoveryGossip gossip;
     private final DomainRecovery recovery;
@@ -91,8 +96,9 @@ public final class RecoveryManager implements SignalFilter {
         this.origin = origin;
         Participant participant = origin.getParticipant();
         BorderChannel channel = new BorderChannel(environment, clockGuard);
-        BorderRecords records = new BorderRecords(state.getDomainId(), state.getHeader());
-        RecoveredReplacements replacements = new RecoveredReplacements(state, log);
+        Keyring keyring = new Keyring(state.getSecretTable());
+        BorderRecords records = new BorderRecords(state.getDomainId(), keyring, log, participant);
+        RecoveredReplacements replacements = new RecoveredReplacements(state, log, keyring);
         ReservationRebuilder reservations = origin.createReservationRebuilder();
         RecoveredGroups groups = new RecoveredGroups(log, environment, records, reservations);
         DelayedEvents events = new DelayedEvents(reader);
@@ -111,8 +117,8 @@ public final class RecoveryManager implements SignalFilter {
                 records,
                 neighbours);
         ConfigChanges configChanges = new ConfigChanges(state, log, clockGuard, environment);
-        OperatorTokenRecovery tokens = new OperatorTokenRecovery(configChanges, records.sealer());
-        positions = new PositionExchange(state, log, scheduler, witnessTable, tokens);
+        OperatorTokenRecovery tokens = new OperatorTokenRecovery(configChanges, keyring);
+        positions = new PositionExchange(state, log, scheduler, witnessTable, tokens, keyring);
         witnesses = new Witnesses(
                 state,
                 reader,
@@ -128,13 +134,17 @@ public final class RecoveryManager implements SignalFilter {
                 log,
                 reader,
                 configChanges,
-                records.sealer(),
+                keyring,
                 origin.createDepositRebuilder(),
                 witnesses.getReplicator(),
                 importer);
 
         gate = new StartupGate(log, scheduler, channel, sessions, neighbours);
-        positionPublisher = witnesses.getReplicator()::publishPosition;
+        rotation = new SecretRotation(configChanges, sessions, witnesses.getReplicator());
+        positionPublisher = () -> {
+            witnesses.getReplicator().publishPosition();
+            rotation.notifyNeighbours();
+        };
         gossip = new RecoveryGossip(state, scheduler, channel, recoveredDomainListener);
         recovery = new DomainRecovery(
                 state, reader, channel, records, importer, deposits, neighbours, gate, this::onRecoveryProgress);
@@ -163,6 +173,7 @@ public final class RecoveryManager implements SignalFilter {
                 witnesses,
                 neighbours,
                 tokens,
+                rotation,
                 this::resumeReservations,
                 rollbackListener);
         filter = new RecoverySignalFilter(
@@ -188,8 +199,29 @@ public final class RecoveryManager implements SignalFilter {
                         .setState(RecoveryState.newBuilder().setSuspended(true).setAwaitsOperator(awaitsOperator)));
     }
 
+    /** Returns the records that give the state of a backup those of {@code values} that it lacks. They follow {@link #createRestoreRecord}. */
+    public static List<LogRecord.Builder> createSecretRecords(DomainState restored, List<Secret> values, long timeMs) {
+        List<Secret> added =
+                SecretRotation.listNewSecrets(restored.getSecretTable().getSecrets(), values);
+        return added.isEmpty()
+                ? List.of()
+                : List.of(
+                        LogRecord.newBuilder()
+                                .addAllAddedSecrets(added)
+                                .setConfigChange(ConfigChangeEntry.newBuilder()
+                                        .setSeq(restored.getHeader().getConfigChangeCount() + 1)
+                                        .setActor(RESTORE_ACTOR)
+                                        .setChange(SecretRotation.createChange(added, List.of()))
+                                        .setTimeMs(timeMs)),
+                        LogRecord.newBuilder().setActivateSecret(true));
+    }
+
     public CallGuard getCallGuard() {
         return calls;
+    }
+
+    public SecretRotation getSecretRotation() {
+        return rotation;
     }
 
     public Witnesses getWitnesses() {
@@ -210,7 +242,16 @@ public final class RecoveryManager implements SignalFilter {
 
         gate.setClosed(!verified && !recovery.awaitsAllNeighbours());
         gate.advanceState();
+        rotation.resumeRotation();
         resumeReservations();
+    }
+
+    /** Examines the position that {@code neighbourId} has returned again, since the domain has got the secret that has signed it. */
+    public void reexamineEvidence(String neighbourId) {
+        Evidence evidence = sessions.getEvidence(neighbourId);
+        if (!evidence.getSignedPosition().isEmpty()) {
+            detector.onEvidence(neighbourId, evidence);
+        }
     }
 
     public void onEntryDurable() {
@@ -252,6 +293,7 @@ public final class RecoveryManager implements SignalFilter {
     /** Must precede every signal of a session, so that the neighbour has the evidence before it votes. */
     public void onNeighbourConnected(String neighbourId) {
         sessions.setConnected(neighbourId, true);
+        rotation.onNeighbourConnected(neighbourId);
         detector.sendEvidence(neighbourId);
         gossip.onNeighbourConnected(neighbourId);
         witnesses.onNeighbourConnected(neighbourId);

@@ -192,8 +192,14 @@ final class RecoverySignalFilter implements SignalFilter {
     void onUncommittedAttempt(LocalAttempt local, ByteString originReceipt) {
         if (local.isOrigin()) {
             CommitReceipt receipt = calls.getGate().isClosed() || recovery.isPending(local.getDownstreamDomain())
-                    ? records.sealer().openHold(local.key(), originReceipt)
+                    ? records.keyring()
+                            .openWithAcceptedKeys(
+                                    keys -> keys.addHoldSecretId(keys.sealer().openHold(local.key(), originReceipt)))
                     : null;
+            if (!originReceipt.isEmpty() && !recovery.listMissingSecretIds().isEmpty()) {
+                // A missing secret may have sealed this receipt, or that of a sibling's commit.
+                return;
+            }
             if (receipt == null || !(groups.requestVotes(local, receipt) || mayFindSibling(local, receipt))) {
                 abortUnknownAttempt(local);
             }

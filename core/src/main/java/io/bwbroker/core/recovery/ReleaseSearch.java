@@ -67,7 +67,7 @@ final class ReleaseSearch {
         if (answeredIds == null || !recovery.awaitsFirstScan(neighbourId)) {
             return;
         }
-        VerifiedRecord record = records.verifyRecord(records.addMissingReceipt(received, importer.log()), neighbourId);
+        VerifiedRecord record = records.verifyRecord(records.addMissingReceipt(received), neighbourId);
         if (record != null
                 && importer.importRecord(record, recovery.listUnscannedNeighbours(), /* standsAlone= */ false)
                         == null) {

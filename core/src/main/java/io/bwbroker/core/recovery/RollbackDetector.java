@@ -32,6 +32,7 @@ final class RollbackDetector {
     private final Witnesses witnesses;
     private final NeighbourDirectory neighbours;
     private final OperatorTokenRecovery tokens;
+    private final SecretRotation rotation;
     private final Runnable gateListener;
     private final Runnable rollbackListener;
 
@@ -47,6 +48,7 @@ final class RollbackDetector {
             Witnesses witnesses,
             NeighbourDirectory neighbours,
             OperatorTokenRecovery tokens,
+            SecretRotation rotation,
             Runnable gateListener,
             Runnable rollbackListener) {
         this.state = state;
@@ -60,6 +62,7 @@ final class RollbackDetector {
         this.witnesses = witnesses;
         this.neighbours = neighbours;
         this.tokens = tokens;
+        this.rotation = rotation;
         this.gateListener = gateListener;
         this.rollbackListener = rollbackListener;
     }
@@ -101,6 +104,14 @@ final class RollbackDetector {
     }
 
     void onEvidence(String neighbourId, Evidence evidence) {
+        List<Long> missingIds = SecretLists.listMissingIds(
+                evidence.getSignedPosition(),
+                records.keyring(),
+                state.getSecretTable().getSecrets());
+        if (!missingIds.isEmpty()) {
+            awaitSecrets(neighbourId, missingIds);
+            return;
+        }
         LogCounters position = positions.verifyPosition(evidence.getSignedPosition());
         neighbours.witnesses().importSet(position.getWitnesses());
         if (examinePosition(neighbourId, position)
@@ -110,9 +121,7 @@ final class RollbackDetector {
         for (BorderRecord record : Iterables.concat(
                 Iterables.limit(evidence.getRecordsList(), RecentAttemptRecords.MAX_ATTEMPT_RECORD_COUNT),
                 Iterables.limit(evidence.getDeferredRecordsList(), RecentAttemptRecords.MAX_ATTEMPT_RECORD_COUNT))) {
-            if (examineRecord(
-                    neighbourId,
-                    records.verifyRecord(records.addMissingReceipt(record, importer.log()), neighbourId))) {
+            if (examineRecord(neighbourId, records.verifyRecord(records.addMissingReceipt(record), neighbourId))) {
                 return;
             }
         }
@@ -123,6 +132,25 @@ final class RollbackDetector {
         if (position.getEpoch() != 0) {
             witnesses.getReplicator().updateFormerWitness(neighbourId, position.getWitnesses());
         }
+        rotation.notifyNeighbours();
+    }
+
+    /** The rest of the evidence cannot be verified, so {@code neighbourId} stays unheard until the operator has added the secrets. */
+    private void awaitSecrets(String neighbourId, List<Long> missingIds) {
+        if (recovery.listMissingSecretIds().containsAll(missingIds)) {
+            return;
+        }
+        channel.environment()
+                .logEvent(
+                        "secret_missing",
+                        "",
+                        neighbourId + " has seen the later secrets " + SecretRotation.formatIds(missingIds)
+                                + "; run `carrier resume`");
+        importer.participant().dropUnansweredHolds();
+        // The rotation is a lost change of the configuration, whose version only the position shows.
+        recovery.suspendAdmission(/* lostConfigVersion= */ 1, /* isRollback= */ !recovery.isSuspended());
+        recovery.recordMissingSecrets(missingIds);
+        rollbackListener.run();
     }
 
     void openGateIfAttested() {

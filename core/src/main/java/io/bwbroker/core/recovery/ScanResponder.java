@@ -64,7 +64,6 @@ public final class ScanResponder {
     private record PageResult(ScanPage page, @Nullable Cursor nextCursor) {}
 
     /** Runs on another thread. */
-    @Immutable
     private record PageQuery(BorderRecords records, String neighbourId, ScanPage previousPage, Cursor cursor) {
         PageResult readPage(History history) {
             PageResult result = readPage(history, MAX_PAGE_RECORD_COUNT);
@@ -113,8 +112,7 @@ public final class ScanResponder {
             }
             Page<DeferredRecord> rows = DeferredRecords.readPage(history, cursor.deferredKey);
             for (DeferredRecord row : rows.rows()) {
-                AttemptRecord attemptRecord =
-                        DeferredRecords.verifyRow(records, row).toAttemptRecord();
+                AttemptRecord attemptRecord = records.convertDeferredRecord(row);
                 if (Borders.crossesBorder(attemptRecord.getHold(), neighbourId) && !visitor.test(attemptRecord)) {
                     return cursor.withDeferredKey(
                             StoreKeys.createSuccessorKey(Table.DEFERRED_RECORD.createKey(row.getKey())));

@@ -78,6 +78,7 @@ record VerifiedRecord(
                 .setHold(Hold.newBuilder()
                         .setAttempt(local.key())
                         .setOffer(receipt.getOffer())
+                        .setSecretId(receipt.getHoldSecretId())
                         .setUpstreamDomain(local.getUpstreamDomain())
                         .setDownstreamDomain(local.getDownstreamDomain())
                         .setContext(getAttemptContext()))

@@ -42,7 +42,7 @@ record Admitter(
         ClockGuard clockGuard,
         BrokerEnvironment environment,
         BrokerOptions options,
-        OfferSigner signer,
+        Keyring keyring,
         ParticipationTable participations) {
     /** One customer cannot use up its origin's share in a neighbour, and one neighbour cannot use up the domain. */
     private static final int CUSTOMER_SHARE_DIVISOR = 4;
@@ -85,7 +85,7 @@ record Admitter(
 
     Verdict evaluateAttempt(LocalAttempt local) {
         AttemptRecord replaced = local.hasContext()
-                ? ReplacementProofs.findReplacedAttemptRecord(local, log::findAttemptRecord, signer)
+                ? ReplacementProofs.findReplacedAttemptRecord(local, log::findAttemptRecord, keyring)
                 : null;
         Refusal refusal = checkTimes(local, replaced);
         if (refusal != null) {
@@ -198,7 +198,7 @@ record Admitter(
         }
         for (ReplacedAllocation named : local.context().getSiblings().getReplacedAllocationsList()) {
             AttemptRecord attemptRecord =
-                    ReplacementProofs.findAttemptRecordReplacedBySibling(local, named, log::findAttemptRecord, signer);
+                    ReplacementProofs.findAttemptRecordReplacedBySibling(local, named, log::findAttemptRecord, keyring);
             if (attemptRecord != null && !attemptRecord.getAllocationFreed()) {
                 Hold hold = attemptRecord.getHold();
                 (named.getSplit() && isLaterPart(allocation, hold.getAllocation()) ? ownHolds : siblingHolds).add(hold);

@@ -29,7 +29,7 @@ record CommitHandler(
         ClockGuard clockGuard,
         BrokerEnvironment environment,
         SignalSender sender,
-        OfferSigner signer,
+        Keyring keyring,
         CommitReceipts commitReceipts,
         ReplacedAllocations replaced,
         WrittenOffCommits writtenOff) {
@@ -196,7 +196,7 @@ record CommitHandler(
         Vote last = participation.vote;
         return last != null && last.getOffers().equals(offers)
                 ? last
-                : new Vote(signer, commitReceipts, participation.local, hold, offers.dropFirst());
+                : new Vote(keyring, commitReceipts, participation.local, hold, offers.dropFirst());
     }
 
     private static boolean hasEqualMacs(OfferList first, OfferList second) {

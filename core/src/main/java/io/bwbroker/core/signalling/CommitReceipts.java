@@ -19,14 +19,14 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the receipts from which this domain can rebuild a commit. */
-record CommitReceipts(LeaderLog log, ReceiptSealer sealer, BrokerEnvironment environment) {
+record CommitReceipts(LeaderLog log, Keyring keyring, BrokerEnvironment environment) {
     /** Per receipt, because the receipts of a path must fit in {@link ReceiptSealer#MAX_LIST_BYTES}. */
     private static final long MAX_RELEASED_ID_COUNT = 16;
 
     /** {@code reservation} is null unless this domain is the origin. With null it reads no state, so any thread may call it. */
     ByteString createReceipt(
             LocalAttempt local, LoggedHold hold, List<Offer> downstreamOffers, @Nullable Reservation reservation) {
-        return sealer.sealCommit(local.key(), downstreamOffers, createContent(local, hold, reservation));
+        return keyring.sealCommit(local.key(), downstreamOffers, createContent(local, hold, reservation));
     }
 
     /**
@@ -43,13 +43,13 @@ record CommitReceipts(LeaderLog log, ReceiptSealer sealer, BrokerEnvironment env
             Attempt attempt = local.attempt();
             Reservation reservation = Objects.requireNonNull(
                     log.findReservation(StoreKeys.createReservationKey(attempt.getCustomer(), attempt.getRequestId())));
-            CommitReceipt.Builder content = createContent(local, hold, reservation).toBuilder();
+            CommitReceipt.Builder content = createContent(local, hold, reservation);
             try {
                 content.getGroupBuilder().mergeFrom(local.context().getOriginReceipt());
             } catch (InvalidProtocolBufferException e) {
                 throw new IllegalStateException("the draft of a group's receipt is malformed", e);
             }
-            ByteString receipt = sealer.sealHold(local.key(), content.build());
+            ByteString receipt = keyring.sealHold(local.key(), content);
             if (receipt.size() <= ReceiptSealer.MAX_HOLD_RECEIPT_BYTES) {
                 context.setOriginReceipt(receipt);
             } else {
@@ -64,9 +64,11 @@ record CommitReceipts(LeaderLog log, ReceiptSealer sealer, BrokerEnvironment env
         return local.withContext(forwarded.getSerializedSize() == 0 ? AttemptContext.getDefaultInstance() : forwarded);
     }
 
-    private CommitReceipt createContent(LocalAttempt local, LoggedHold hold, @Nullable Reservation reservation) {
-        CommitReceipt.Builder receipt =
-                CommitReceipt.newBuilder().setOffer(hold.getOffer().getFirst());
+    private CommitReceipt.Builder createContent(
+            LocalAttempt local, LoggedHold hold, @Nullable Reservation reservation) {
+        CommitReceipt.Builder receipt = CommitReceipt.newBuilder()
+                .setOffer(hold.getOffer().getFirst())
+                .setHoldSecretId(keyring.getKeys(hold).id());
         if (hold.getExtension().hasReplacement()) {
             receipt.setContext(hold.getExtension().getContext().toBuilder()
                             .clearReplacementProofs()
@@ -81,7 +83,7 @@ record CommitReceipts(LeaderLog log, ReceiptSealer sealer, BrokerEnvironment env
                 receipt.setGroup(createGroupReceipt(local, reservation));
             }
         }
-        return receipt.build();
+        return receipt;
     }
 
     private GroupReceipt createGroupReceipt(LocalAttempt local, Reservation member) {

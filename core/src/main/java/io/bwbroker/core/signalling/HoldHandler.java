@@ -38,7 +38,7 @@ final class HoldHandler {
     private final Scheduler scheduler;
     private final Admitter admitter;
     private final SignalSender sender;
-    private final OfferSigner signer;
+    private final Keyring keyring;
     private final RefusalRecorder refusals;
     private final CommitReceipts receipts;
     private final ReplacedAllocations replaced;
@@ -54,7 +54,7 @@ final class HoldHandler {
             Scheduler scheduler,
             Admitter admitter,
             SignalSender sender,
-            OfferSigner signer,
+            Keyring keyring,
             RefusalRecorder refusals,
             CommitReceipts receipts,
             ReplacedAllocations replaced,
@@ -67,7 +67,7 @@ final class HoldHandler {
         this.scheduler = scheduler;
         this.admitter = admitter;
         this.sender = sender;
-        this.signer = signer;
+        this.keyring = keyring;
         this.refusals = refusals;
         this.receipts = receipts;
     }
@@ -123,7 +123,7 @@ final class HoldHandler {
     }
 
     Vote sendHeld(LocalAttempt local, LoggedHold hold, OfferList downstreamOffers) {
-        Vote vote = new Vote(signer, receipts, local, hold, downstreamOffers);
+        Vote vote = new Vote(keyring, receipts, local, hold, downstreamOffers);
         sender.sendUpstream(local, vote);
         return vote;
     }

@@ -8,7 +8,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Offer;
-import io.bwbroker.proto.StateHeader;
+import io.bwbroker.proto.Secret;
 import io.bwbroker.proto.flat.FlatBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -23,8 +23,8 @@ public final class OfferSigner {
 
     private final HashFunction mac;
 
-    public OfferSigner(StateHeader header) {
-        this.mac = Hashing.sipHash24(header.getMacKeyHigh(), header.getMacKeyLow());
+    public OfferSigner(Secret secret) {
+        this.mac = Hashing.sipHash24(secret.getHigh(), secret.getLow());
     }
 
     /** The MAC covers the downstream MACs too, so that upstream cannot have this domain commit and the next one not. */

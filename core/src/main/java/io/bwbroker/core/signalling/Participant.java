@@ -80,11 +80,11 @@ public final class Participant implements NeighbourListener {
         this.featureLevels = featureLevels;
 
         DecisionFactory decisions = new DecisionFactory(state, environment);
-        ReceiptSealer sealer = new ReceiptSealer(state.getHeader());
-        CommitReceipts receipts = new CommitReceipts(log, sealer, environment);
-        OfferSigner signer = new OfferSigner(state.getHeader());
+        Keyring keyring = new Keyring(state.getSecretTable());
+        CommitReceipts receipts = new CommitReceipts(log, keyring, environment);
+
         participations = new ParticipationTable(scheduler);
-        Admitter admitter = new Admitter(state, log, clockGuard, environment, options, signer, participations);
+        Admitter admitter = new Admitter(state, log, clockGuard, environment, options, keyring, participations);
         sender = new SignalSender(log, scheduler, environment, origin);
         RefusalRecorder refusals = new RefusalRecorder(log, decisions, sender, environment);
         releases = ReleaseHandler.create(
@@ -93,7 +93,7 @@ public final class Participant implements NeighbourListener {
                 clockGuard,
                 environment,
                 sender,
-                sealer,
+                keyring,
                 featureLevels,
                 local -> presumedListener.accept(local));
         confirmations = new PendingConfirmations(log);
@@ -104,7 +104,7 @@ public final class Participant implements NeighbourListener {
                 scheduler,
                 admitter,
                 sender,
-                signer,
+                keyring,
                 refusals,
                 receipts,
                 releases.replaced(),
@@ -117,7 +117,7 @@ public final class Participant implements NeighbourListener {
                 clockGuard,
                 environment,
                 sender,
-                signer,
+                keyring,
                 receipts,
                 releases.replaced(),
                 new WrittenOffCommits(state, log, sender));

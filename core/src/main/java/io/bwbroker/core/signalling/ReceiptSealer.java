@@ -17,7 +17,7 @@ import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.OperatorTokens;
 import io.bwbroker.proto.ReleaseReceipt;
 import io.bwbroker.proto.Reservation;
-import io.bwbroker.proto.StateHeader;
+import io.bwbroker.proto.Secret;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,16 +68,16 @@ public final class ReceiptSealer {
     private final LegacyReceipts legacyHolds;
     private final LegacyReceipts legacyReleases;
 
-    public ReceiptSealer(StateHeader header) {
-        signer = new OfferSigner(header);
-        key = DerivedKey.RECEIPT_CIPHER.deriveBytes(header);
-        subjectMac = DerivedKey.RECEIPT_SUBJECT.createMac(header);
-        nonceMac = DerivedKey.RECEIPT_NONCE.createMac(header);
-        depositMac = DerivedKey.DEPOSIT_ID.createMac(header);
-        HashFunction legacyKeyStream = DerivedKey.LEGACY_KEY_STREAM.createMac(header);
-        legacyCommits = new LegacyReceipts(DerivedKey.LEGACY_COMMIT_TAG.createMac(header), legacyKeyStream);
-        legacyHolds = new LegacyReceipts(DerivedKey.LEGACY_HOLD_TAG.createMac(header), legacyKeyStream);
-        legacyReleases = new LegacyReceipts(DerivedKey.LEGACY_RELEASE_TAG.createMac(header), legacyKeyStream);
+    public ReceiptSealer(Secret secret) {
+        signer = new OfferSigner(secret);
+        key = DerivedKey.RECEIPT_CIPHER.deriveBytes(secret);
+        subjectMac = DerivedKey.RECEIPT_SUBJECT.createMac(secret);
+        nonceMac = DerivedKey.RECEIPT_NONCE.createMac(secret);
+        depositMac = DerivedKey.DEPOSIT_ID.createMac(secret);
+        HashFunction legacyKeyStream = DerivedKey.LEGACY_KEY_STREAM.createMac(secret);
+        legacyCommits = new LegacyReceipts(DerivedKey.LEGACY_COMMIT_TAG.createMac(secret), legacyKeyStream);
+        legacyHolds = new LegacyReceipts(DerivedKey.LEGACY_HOLD_TAG.createMac(secret), legacyKeyStream);
+        legacyReleases = new LegacyReceipts(DerivedKey.LEGACY_RELEASE_TAG.createMac(secret), legacyKeyStream);
     }
 
     /** Returns those of {@code receipts} that fit the limits, in order. Only an earlier release or a dishonest domain seals one that does not. */

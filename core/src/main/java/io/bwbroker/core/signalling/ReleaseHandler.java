@@ -40,12 +40,12 @@ record ReleaseHandler(
             ClockGuard clockGuard,
             BrokerEnvironment environment,
             SignalSender sender,
-            ReceiptSealer sealer,
+            Keyring keyring,
             FeatureLevels featureLevels,
             Consumer<LocalAttempt> presumptionListener) {
         ReleaseFacts facts = new ReleaseFacts(state, log, clockGuard, environment);
         ReleaseRecorder recorder =
-                new ReleaseRecorder(state, log, environment, sender, new ReleaseReceipts(log, sealer));
+                new ReleaseRecorder(state, log, environment, sender, new ReleaseReceipts(log, keyring));
         return new ReleaseHandler(
                 state,
                 log,

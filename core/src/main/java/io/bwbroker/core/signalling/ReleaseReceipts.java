@@ -25,7 +25,7 @@ import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Seals the receipts from which this domain recovers a release. */
-record ReleaseReceipts(LeaderLog log, ReceiptSealer sealer) {
+record ReleaseReceipts(LeaderLog log, Keyring keyring) {
     /** Returns {@code released} with the receipt of the {@code record} that frees its allocation, if that needs one. */
     AttemptRecord addFreeingReceipt(
             LocalAttempt local, AttemptRecord released, @Nullable Hold replacement, LogRecord.Builder record) {
@@ -49,7 +49,7 @@ record ReleaseReceipts(LeaderLog log, ReceiptSealer sealer) {
                 .addAllExtraCreditsMicros(released.getExtraCreditsMicrosList())
                 .build();
         return released.toBuilder()
-                .addReleaseReceipts(sealer.sealRelease(local.key(), receipt))
+                .addReleaseReceipts(keyring.getSealer().sealRelease(local.key(), receipt))
                 .build();
     }
 
@@ -65,7 +65,7 @@ record ReleaseReceipts(LeaderLog log, ReceiptSealer sealer) {
                 .setReleasePresumed(ReleaseStatuses.isPresumed(credited))
                 .addAllReleaseTimesS(Billing.listReleaseTimesS(credited))
                 .addAllExtraCreditsMicros(credited.getExtraCreditsMicrosList());
-        return sealer.sealRelease(local.key(), receipt.build());
+        return keyring.getSealer().sealRelease(local.key(), receipt.build());
     }
 
     /** Returns the disruptions that a reconciliation reports. All of them, in each domain's receipt, might not fit the signal. */

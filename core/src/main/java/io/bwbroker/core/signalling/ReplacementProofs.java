@@ -39,7 +39,7 @@ public final class ReplacementProofs {
 
     /** Returns the unreleased attempt record that {@code local} has proved to replace, or null. */
     public static @Nullable AttemptRecord findReplacedAttemptRecord(
-            LocalAttempt local, Function<ByteString, @Nullable AttemptRecord> findAttemptRecord, OfferSigner signer) {
+            LocalAttempt local, Function<ByteString, @Nullable AttemptRecord> findAttemptRecord, Keyring keyring) {
         AttemptContext context = local.context();
         return findProvedAttemptRecord(
                 local,
@@ -47,7 +47,7 @@ public final class ReplacementProofs {
                 context.getReplacementProofsList(),
                 REPLACEMENT_KEY_MASK,
                 findAttemptRecord,
-                signer);
+                keyring);
     }
 
     /** Returns the unreleased attempt record of {@code replaced} if {@code local} has proved that it may share its load, or null. */
@@ -55,14 +55,14 @@ public final class ReplacementProofs {
             LocalAttempt local,
             ReplacedAllocation replaced,
             Function<ByteString, @Nullable AttemptRecord> findAttemptRecord,
-            OfferSigner signer) {
+            Keyring keyring) {
         return findProvedAttemptRecord(
                 local,
                 replaced.getAttempt(),
                 replaced.getProofsList(),
                 SHARED_LOAD_KEY_MASK,
                 findAttemptRecord,
-                signer);
+                keyring);
     }
 
     private static @Nullable AttemptRecord findProvedAttemptRecord(
@@ -71,7 +71,7 @@ public final class ReplacementProofs {
             List<Long> proofs,
             long keyMask,
             Function<ByteString, @Nullable AttemptRecord> findAttemptRecord,
-            OfferSigner signer) {
+            Keyring keyring) {
         LocalAttempt old = oldKey.isEmpty() ? null : LocalAttempt.parse(oldKey, local.getDomain());
         AttemptRecord attemptRecord = old == null ? null : findAttemptRecord.apply(old.key());
         if (old == null || attemptRecord == null || !attemptRecord.hasHold() || attemptRecord.hasReleasedAtS()) {
@@ -81,9 +81,11 @@ public final class ReplacementProofs {
                 || (old.index() < proofs.size()
                         && proofs.get(old.index())
                                 == computeProof(
-                                        signer.computeMac(
-                                                        attemptRecord.getHold(),
-                                                        attemptRecord.getDownstreamOffersList())
+                                        keyring.getKeys(attemptRecord.getHold())
+                                                        .signer()
+                                                        .computeMac(
+                                                                attemptRecord.getHold(),
+                                                                attemptRecord.getDownstreamOffersList())
                                                 ^ keyMask,
                                         local.key()));
         return proved ? attemptRecord : null;

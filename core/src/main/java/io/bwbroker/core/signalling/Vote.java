@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * first use, which is usually on the thread that encodes the signal. Any thread may call it: a race computes equal values twice.
  */
 final class Vote implements PeerSignal {
-    private final OfferSigner signer;
+    private final Keyring keyring;
     private final CommitReceipts receipts;
     private final LocalAttempt local;
     private final LoggedHold hold;
@@ -24,8 +24,8 @@ final class Vote implements PeerSignal {
     private volatile @Nullable OfferList offers;
     private volatile @Nullable ByteString receipt;
 
-    Vote(OfferSigner signer, CommitReceipts receipts, LocalAttempt local, LoggedHold hold, OfferList downstreamOffers) {
-        this.signer = signer;
+    Vote(Keyring keyring, CommitReceipts receipts, LocalAttempt local, LoggedHold hold, OfferList downstreamOffers) {
+        this.keyring = keyring;
         this.receipts = receipts;
         this.local = local;
         this.hold = hold;
@@ -40,7 +40,9 @@ final class Vote implements PeerSignal {
             // The origin's vote never leaves the domain.
             result = local.isOrigin()
                     ? hold.getOffer().createVote(0, downstreamOffers)
-                    : signer.signOffers(hold.getAttemptKey(), hold.getOffer(), downstreamOffers);
+                    : keyring.getKeys(hold)
+                            .signer()
+                            .signOffers(hold.getAttemptKey(), hold.getOffer(), downstreamOffers);
             offers = result;
         }
         return result;

@@ -21,6 +21,7 @@ import io.bwbroker.proto.LinkUpdate;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.Outage;
+import io.bwbroker.proto.Secret;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,7 +82,12 @@ public record ConfigChanges(DomainState state, LeaderLog log, ClockGuard clockGu
             case REMOVE_SITE -> checkUnused(change.getRemoveSite());
             default -> {}
         }
-        return appendRecord(actor, change, /* skipsDeposit= */ false);
+        return appendRecord(actor, change, LogRecord.newBuilder());
+    }
+
+    /** The list of changes gets {@code change}, which has only the IDs of {@code added}. */
+    public PendingEntry appendSecrets(String actor, ConfigChange change, List<Secret> added) {
+        return appendRecord(actor, change, LogRecord.newBuilder().addAllAddedSecrets(added));
     }
 
     /** Appends the first configuration. Its directory may exceed an entry, so the descriptors' rows precede it. */
@@ -120,18 +126,16 @@ public record ConfigChanges(DomainState state, LeaderLog log, ClockGuard clockGu
 
     /** Repeats a {@code change} that a lost state has validated. */
     public void appendRecovered(String actor, ConfigChange change) {
-        appendRecord(actor, change, /* skipsDeposit= */ true);
+        appendRecord(actor, change, LogRecord.newBuilder().setSkipsDeposit(true));
     }
 
-    private PendingEntry appendRecord(String actor, ConfigChange change, boolean skipsDeposit) {
-        PendingEntry entry = log.append(LogRecord.newBuilder()
-                .setSkipsDeposit(skipsDeposit)
-                .setConfigChange(ConfigChangeEntry.newBuilder()
-                        .setSeq(state.getHeader().getConfigChangeCount() + 1)
-                        .setActor(actor)
-                        .setChange(change)
-                        .addAllFormerNeighbours(listFormerNeighbours(change))
-                        .setTimeMs(environment.getDomainTimeMs())));
+    private PendingEntry appendRecord(String actor, ConfigChange change, LogRecord.Builder record) {
+        PendingEntry entry = log.append(record.setConfigChange(ConfigChangeEntry.newBuilder()
+                .setSeq(state.getHeader().getConfigChangeCount() + 1)
+                .setActor(actor)
+                .setChange(change)
+                .addAllFormerNeighbours(listFormerNeighbours(change))
+                .setTimeMs(environment.getDomainTimeMs())));
         entry.runWhenDurable(() -> environment.logEvent(
                 "config_changed", "", change.getChangeCase().name().toLowerCase(Locale.ROOT) + " by " + actor));
         return entry;

@@ -24,13 +24,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class DepositTable {
     private final StateHeader.Builder header;
+    private final SecretTable secrets;
 
     /** Of the entry that is being applied. */
     private int entryFormatVersion = DomainState.FORMAT_VERSION;
 
     private @Nullable DepositCollector collector;
 
-    DepositTable(StateHeader.Builder header) {
+    DepositTable(StateHeader.Builder header, SecretTable secrets) {
+        this.secrets = secrets;
         this.header = header;
     }
 
@@ -88,7 +90,7 @@ final class DepositTable {
         collector = null;
         entryFormatVersion = DomainState.FORMAT_VERSION;
         if (deposit != null) {
-            createChunks(header, deposit).forEach(chunk -> putChunk("", chunk, transaction));
+            createChunks(header, secrets.addSecretIds(deposit)).forEach(chunk -> putChunk("", chunk, transaction));
         }
     }
 

@@ -34,7 +34,9 @@ public final class DomainState {
     private final KeyValueStore store;
     private final EventTable events = new EventTable();
     private final StateHeader.Builder header = StateHeader.newBuilder();
-    private final DepositTable deposits = new DepositTable(header);
+    private final SecretTable secrets = new SecretTable(header);
+    private final DepositTable deposits = new DepositTable(header, secrets);
+
     private final Ledger ledger;
     private final LoadTable loads;
     private final RecentAttemptRecords recentAttemptRecords;
@@ -68,7 +70,7 @@ public final class DomainState {
                 openReservations,
                 events,
                 deposits,
-                new RecoveryApplier(header, loads.links, loads.holds));
+                new RecoveryApplier(header, loads.links, loads.holds, secrets));
         this.store = store;
 
         configs = new ConfigTable(domainId, store, loads.links, configListener);
@@ -76,6 +78,7 @@ public final class DomainState {
         if (storedHeader != null && storedConfig.hasDirectory()) {
             checkFormatVersion("the store", storedHeader.getFormatVersion());
             header.mergeFrom(storedHeader);
+            secrets.load(store);
             loads.links.setCapacities(storedConfig);
             loads.load(header.getHorizonS());
             loads.links.setBlockedLinks(header.getRecovery().getBlockedLinksList());
@@ -92,6 +95,10 @@ public final class DomainState {
 
     public ActiveConfig getConfig() {
         return configs.getActive();
+    }
+
+    public SecretTable getSecretTable() {
+        return secrets;
     }
 
     public LinkTable getLinks() {

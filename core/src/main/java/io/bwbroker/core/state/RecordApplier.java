@@ -31,6 +31,7 @@ import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.OutageEvents;
 import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Secret;
 import io.bwbroker.proto.StateHeader;
 import java.util.List;
 import java.util.stream.Stream;
@@ -128,7 +129,9 @@ record RecordApplier(
                 transaction.put(StoreKeys.createFeedTreeKey(record.getFeedTreeNode()), record.getFeedTreeNode());
             case COMPLETE_RESERVATION -> applyCompletion(record.getCompleteReservation(), transaction);
             case BOOTSTRAP -> applyBootstrap(record.getBootstrap(), transaction);
-            case CONFIG_CHANGE -> applyConfigChange(record.getConfigChange(), transaction);
+            case CONFIG_CHANGE ->
+                applyConfigChange(record.getConfigChange(), record.getAddedSecretsList(), transaction);
+            case ACTIVATE_SECRET -> state.getSecretTable().applyActivation(transaction);
             case DIRECTORY_CHANGE ->
                 state.getConfigTable().applyDirectoryChange(record.getDirectoryChange(), transaction);
             case HORIZON_S -> {
@@ -390,13 +393,17 @@ record RecordApplier(
                 .setFeedsReplayed(bootstrap.getFeedsReplayed())
                 .setMacKeyHigh(bootstrap.getMacKeyHigh())
                 .setMacKeyLow(bootstrap.getMacKeyLow());
+        state.getSecretTable().applyBootstrap(transaction);
         state.getConfigTable().applyBootstrap(bootstrap.getConfig(), transaction);
     }
 
-    private void applyConfigChange(ConfigChangeEntry entry, Transaction transaction) {
+    private void applyConfigChange(ConfigChangeEntry entry, List<Secret> addedSecrets, Transaction transaction) {
         header.setConfigChangeCount(
                 LedgerWriter.checkNextSeq("config change", entry.getSeq(), header.getConfigChangeCount()));
         transaction.insert(Table.CONFIG_CHANGE.createKey(entry.getSeq()), entry);
         state.getConfigTable().applyChange(entry, transaction);
+        if (entry.getChange().hasAddSecrets()) {
+            state.getSecretTable().applyAddition(entry.getChange().getAddSecrets(), addedSecrets, transaction);
+        }
     }
 }

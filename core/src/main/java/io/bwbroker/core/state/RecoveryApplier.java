@@ -12,7 +12,7 @@ import io.bwbroker.proto.ScanStart;
 import io.bwbroker.proto.StateHeader;
 
 /** The effect of the log records that detect a loss of data and track the recovery from it. */
-record RecoveryApplier(StateHeader.Builder header, LinkTable links, HoldTable holds) {
+record RecoveryApplier(StateHeader.Builder header, LinkTable links, HoldTable holds, SecretTable secrets) {
     /**
      * Advances the position that the neighbours keep, for a record whose loss matters. Replicas may replay the entries before the first
      * epoch from different checkpoints, and an entry without a time is that of a restore, so neither counts.
@@ -35,6 +35,7 @@ record RecoveryApplier(StateHeader.Builder header, LinkTable links, HoldTable ho
             case VERIFIED_TERM -> {
                 header.setVerifiedTerm(record.getVerifiedTerm());
                 if (record.getVerifiedTerm() == 0) {
+                    secrets.markLossStart(holds);
                     header.setUnverifiedStart(getIntactEnd());
                 } else {
                     header.clearUnverifiedStart();
@@ -89,6 +90,7 @@ record RecoveryApplier(StateHeader.Builder header, LinkTable links, HoldTable ho
     }
 
     private void applyRecoveryChange(RecoveryChange change, Transaction transaction) {
+        secrets.markLossStart(holds);
         RecoveryState previous = header.getRecovery();
         if (previous.getSuspended() && !change.getState().getSuspended()) {
             header.setSuspendedUntilMs(change.getTimeMs());

@@ -1,10 +1,9 @@
 package io.bwbroker.core.witness;
 
-import com.google.errorprone.annotations.Immutable;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.signalling.BorderChannel;
-import io.bwbroker.core.signalling.ReceiptSealer;
+import io.bwbroker.core.signalling.Keyring;
 import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.BorderMessage;
@@ -42,8 +41,7 @@ final class DepositBackfill {
     }
 
     /** Runs on another thread. */
-    @Immutable
-    private record BatchQuery(ReceiptSealer sealer, long afterId, long maxId, boolean includesChunks) {
+    private record BatchQuery(Keyring keyring, long afterId, long maxId, boolean includesChunks) {
         /** Returns the empty batch if no chunk remains. */
         DepositBackfillBatch readBatch(KeyValueView view) {
             DepositBackfillBatch.Builder batch =
@@ -56,7 +54,7 @@ final class DepositBackfill {
             });
             if (includesChunks) {
                 DepositBatch.Builder sealed = DepositBatch.newBuilder();
-                Predicate<DepositChunk> collector = DepositReader.createCollector(sealed, sealer);
+                Predicate<DepositChunk> collector = DepositReader.createCollector(sealed, keyring);
                 DepositStore.scanChunks(
                         view,
                         "",
@@ -88,7 +86,7 @@ final class DepositBackfill {
 
     private final StoreReader reader;
     private final BorderChannel channel;
-    private final ReceiptSealer sealer;
+    private final Keyring keyring;
     private final String neighbourId;
     private final long maxId;
     private final Runnable completionListener;
@@ -99,13 +97,13 @@ final class DepositBackfill {
     DepositBackfill(
             StoreReader reader,
             BorderChannel channel,
-            ReceiptSealer sealer,
+            Keyring keyring,
             String neighbourId,
             long maxId,
             Runnable completionListener) {
         this.reader = reader;
         this.channel = channel;
-        this.sealer = sealer;
+        this.keyring = keyring;
         this.neighbourId = neighbourId;
         this.maxId = maxId;
         this.completionListener = completionListener;
@@ -140,7 +138,7 @@ final class DepositBackfill {
     }
 
     private void sendBatch(long afterId, boolean includesChunks) {
-        BatchQuery query = new BatchQuery(sealer, afterId, maxId, includesChunks);
+        BatchQuery query = new BatchQuery(keyring, afterId, maxId, includesChunks);
         reader.store()
                 .readInBackground(
                         query::readBatch,

@@ -2,7 +2,7 @@ package io.bwbroker.core.witness;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.store.StoreKeys;
-import io.bwbroker.core.signalling.ReceiptSealer;
+import io.bwbroker.core.signalling.Keyring;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.DepositBatch;
 import io.bwbroker.proto.DepositChunk;
@@ -14,25 +14,25 @@ final class DepositReader {
     private static final int TARGET_BATCH_BYTES = 160 << 10;
 
     private final StoreReader reader;
-    private final ReceiptSealer sealer;
+    private final Keyring keyring;
 
     /** The witnesses that are current all need the same batch, and sealing it costs more than deriving it. */
     private DepositBatch lastBatch = DepositBatch.getDefaultInstance();
 
-    DepositReader(StoreReader reader, ReceiptSealer sealer) {
+    DepositReader(StoreReader reader, Keyring keyring) {
         this.reader = reader;
-        this.sealer = sealer;
+        this.keyring = keyring;
     }
 
-    ReceiptSealer getSealer() {
-        return sealer;
+    Keyring getKeyring() {
+        return keyring;
     }
 
     /** Returns a visitor that seals chunks into {@code batch} until that is full. */
-    static Predicate<DepositChunk> createCollector(DepositBatch.Builder batch, ReceiptSealer sealer) {
+    static Predicate<DepositChunk> createCollector(DepositBatch.Builder batch, Keyring keyring) {
         int[] byteCount = {0};
         return chunk -> {
-            DepositChunk sealed = sealer.sealDeposit(chunk);
+            DepositChunk sealed = keyring.getSealer().sealDeposit(chunk);
             batch.addChunks(sealed);
             byteCount[0] += sealed.getSerializedSize();
             return byteCount[0] < TARGET_BATCH_BYTES;
@@ -47,7 +47,7 @@ final class DepositReader {
             return lastBatch;
         }
         DepositBatch.Builder batch = DepositBatch.newBuilder().setPreviousId(afterId);
-        Predicate<DepositChunk> collector = createCollector(batch, sealer);
+        Predicate<DepositChunk> collector = createCollector(batch, keyring);
         for (long id = afterId + 1; id <= maxId; id++) {
             ByteString key = StoreKeys.createDepositKey("", id);
             DepositChunk chunk = reader.store().isResident(key) ? reader.store().get(key, DepositChunk.parser()) : null;
@@ -61,7 +61,7 @@ final class DepositReader {
 
     /** Reads the chunks after {@code afterId} and after {@code skipped} in the background. */
     void readBatch(long afterId, DepositChunk skipped, Consumer<DepositBatch> onResult) {
-        ReceiptSealer ownSealer = sealer;
+        Keyring ownKeyring = keyring;
         reader.store()
                 .readInBackground(
                         view -> {
@@ -70,7 +70,8 @@ final class DepositReader {
                             if (skipped.getId() > afterId) {
                                 batch.setPreviousId(skipped.getId()).setLastSkipped(skipped);
                             }
-                            DepositStore.scanChunks(view, "", batch.getPreviousId(), createCollector(batch, ownSealer));
+                            DepositStore.scanChunks(
+                                    view, "", batch.getPreviousId(), createCollector(batch, ownKeyring));
                             return batch.build();
                         },
                         batch -> reader.scheduler().schedule(0, () -> onResult.accept(batch)));

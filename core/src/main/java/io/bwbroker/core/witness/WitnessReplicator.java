@@ -5,7 +5,7 @@ import io.bwbroker.core.api.WitnessReport.State;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.origin.flow.DepositProgress;
 import io.bwbroker.core.signalling.BorderChannel;
-import io.bwbroker.core.signalling.ReceiptSealer;
+import io.bwbroker.core.signalling.Keyring;
 import io.bwbroker.core.signalling.SessionTable;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.Scheduler;
@@ -55,7 +55,7 @@ public final class WitnessReplicator implements DepositProgress {
                     .map(id -> neighbours.getEvidence(id).getLastDroppedDeposit())
                     .min(Comparator.comparingLong(DepositChunk::getId))
                     .filter(chunk -> chunk.getId() < durableId
-                            && deposits.getSealer().hasSignedDeposit(chunk)
+                            && deposits.getKeyring().hasSignedDeposit(chunk)
                             && neighbours.getFeatureLevels().hasLevel(witnessId, DepositStore.WINDOW_FEATURE_LEVEL))
                     .orElse(DepositChunk.getDefaultInstance());
         }
@@ -98,7 +98,7 @@ public final class WitnessReplicator implements DepositProgress {
         this.state = state;
         this.reader = reader;
         this.channel = channel;
-        this.deposits = new DepositReader(reader, new ReceiptSealer(state.getHeader()));
+        this.deposits = new DepositReader(reader, new Keyring(state.getSecretTable()));
         this.neighbours = neighbours;
         this.table = table;
         this.positionSigner = positionSigner;
@@ -162,14 +162,20 @@ public final class WitnessReplicator implements DepositProgress {
 
     /** Tells a former witness of the present set, because a restore to an earlier state may hear only former ones. */
     public void updateFormerWitness(String neighbourId, WitnessSet knownSet) {
-        if (knownSet.getVersion() < table.getSet().getVersion() && !sessionsByWitness.containsKey(neighbourId)) {
-            ByteString signed = positionSigner.get();
-            if (!signed.isEmpty()) {
-                reader.log()
-                        .runWhenAllDurable(() -> channel.sendMessage(
-                                neighbourId, BorderMessage.newBuilder().setSignedPosition(signed)));
-            }
+        if (knownSet.getVersion() < table.getSet().getVersion()) {
+            sendSinglePosition(neighbourId);
         }
+    }
+
+    /** Sends the present position once it is durable. Returns false instead if there is none, or if {@code neighbourId} gets every position. */
+    public boolean sendSinglePosition(String neighbourId) {
+        ByteString signed = sessionsByWitness.containsKey(neighbourId) ? ByteString.EMPTY : positionSigner.get();
+        if (!signed.isEmpty()) {
+            reader.log()
+                    .runWhenAllDurable(() -> channel.sendMessage(
+                            neighbourId, BorderMessage.newBuilder().setSignedPosition(signed)));
+        }
+        return !signed.isEmpty();
     }
 
     void onEntryDurable() {

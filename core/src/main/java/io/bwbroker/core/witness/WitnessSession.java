@@ -363,7 +363,7 @@ final class WitnessSession {
     private void startBackfillIfDue() {
         if (backfill == null && backfillId > 0 && hasDeposit(backfillId) && !closed) {
             DepositBackfill started =
-                    new DepositBackfill(reader, channel, deposits.getSealer(), witnessId, backfillId, () -> {
+                    new DepositBackfill(reader, channel, deposits.getKeyring(), witnessId, backfillId, () -> {
                         backfill = null;
                         startBackfillIfDue();
                     });

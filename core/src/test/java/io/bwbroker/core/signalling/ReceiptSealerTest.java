@@ -8,15 +8,15 @@ import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.ReleaseReceipt;
-import io.bwbroker.proto.StateHeader;
+import io.bwbroker.proto.Secret;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ReceiptSealerTest {
-    private static final StateHeader HEADER =
-            StateHeader.newBuilder().setMacKeyHigh(11).setMacKeyLow(-7).build();
+    private static final Secret SECRET =
+            Secret.newBuilder().setHigh(11).setLow(-7).build();
     private static final ByteString ATTEMPT = ByteString.copyFromUtf8("attempt-1");
     private static final ByteString OTHER_ATTEMPT = ByteString.copyFromUtf8("attempt-2");
     private static final Offer OFFER = Offer.newBuilder()
@@ -33,11 +33,11 @@ class ReceiptSealerTest {
             ReleaseReceipt.newBuilder().addReleaseTimesS(1234).build();
     private static final long MAC_OF_AFA51D9 = 4482461335661713639L;
 
-    private final ReceiptSealer sealer = new ReceiptSealer(HEADER);
+    private final ReceiptSealer sealer = new ReceiptSealer(SECRET);
 
     @Test
     void concurrentThreadsComputeTheStoredMac() {
-        OfferSigner signer = new OfferSigner(HEADER);
+        OfferSigner signer = new OfferSigner(SECRET);
         Hold hold = Hold.newBuilder().setAttempt(ATTEMPT).setOffer(OFFER).build();
 
         assertThat(IntStream.range(0, 200_000)
@@ -88,7 +88,7 @@ class ReceiptSealerTest {
         assertThat(sealer.openHold(OTHER_ATTEMPT, hold)).isNull();
         assertThat(sealer.openHold(ATTEMPT, release)).isNull();
         assertThat(sealer.openRelease(OTHER_ATTEMPT, release)).isEqualTo(ReleaseReceipt.getDefaultInstance());
-        assertThat(new ReceiptSealer(HEADER.toBuilder().setMacKeyLow(8).build()).openHold(ATTEMPT, hold))
+        assertThat(new ReceiptSealer(SECRET.toBuilder().setLow(8).build()).openHold(ATTEMPT, hold))
                 .isNull();
         for (int index = 0; index < commit.size(); index++) {
             byte[] corrupted = commit.toByteArray();

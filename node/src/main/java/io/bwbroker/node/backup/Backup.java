@@ -12,6 +12,7 @@ import io.bwbroker.core.state.DomainState;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Secret;
 import io.bwbroker.proto.StateHeader;
 import io.bwbroker.raft.replica.OfflineReplica;
 import io.bwbroker.raft.storage.LogPosition;
@@ -20,6 +21,7 @@ import io.bwbroker.raft.storage.StoreSnapshot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -96,6 +98,16 @@ public final class Backup implements AutoCloseable {
     /** Makes the restored domain recover from its neighbours before it admits anything. */
     public void suspendAdmission(boolean awaitsOperator) {
         applyRecord(RecoveryManager.createRestoreRecord(awaitsOperator));
+    }
+
+    /**
+     * Adds those of {@code secrets} that the backup lacks, and returns whether there was one. It must follow {@link #suspendAdmission}, so that the
+     * recovery accepts the backup's secret too.
+     */
+    public boolean addSecrets(List<Secret> secrets, Instant time) {
+        List<LogRecord.Builder> records = RecoveryManager.createSecretRecords(state, secrets, time.toEpochMilli());
+        records.forEach(this::applyRecord);
+        return !records.isEmpty();
     }
 
     private void applyRecord(LogRecord.Builder record) {

@@ -47,6 +47,7 @@ public record RecoveryRoutes(BrokerService broker) {
             if (report.missingDepositsUntilMs() > 0) {
                 Json.writeTimeMs(json, "deposits_missing_until", report.missingDepositsUntilMs());
             }
+            Json.writeStrings(json, "missing_secret_ids", report.missingSecretIds());
             Json.writeStrings(json, "blocked_links", report.blockedLinks());
             if (report.resumedAtMs() > 0) {
                 Json.writeTimeMs(json, "resumed_at", report.resumedAtMs());

@@ -2,6 +2,7 @@ package io.bwbroker.node.documents;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.bwbroker.core.config.Credentials;
+import io.bwbroker.core.recovery.SecretRotation;
 import io.bwbroker.node.config.NodeConfig.Member;
 import io.bwbroker.node.json.Json;
 import io.bwbroker.node.json.ProtoJson;
@@ -116,6 +117,17 @@ public final class ConfigDocuments {
             json.writeStartObject();
             json.writeFieldName("add_credential");
             Json.writeObject(json, change.getAddCredential(), ConfigDocuments::writeCredential);
+            json.writeEndObject();
+        } else if (change.hasAddSecrets()) {
+            json.writeStartObject();
+            json.writeObjectFieldStart("add_secrets");
+            Json.writeStrings(
+                    json, "ids", SecretRotation.formatIds(change.getAddSecrets().getIdsList()));
+            Json.writeStrings(
+                    json,
+                    "abandoned_ids",
+                    SecretRotation.formatIds(change.getAddSecrets().getAbandonedIdsList()));
+            json.writeEndObject();
             json.writeEndObject();
         } else {
             json.writeRawValue(ProtoJson.print(change));

@@ -2,6 +2,7 @@ package io.bwbroker.node.routes;
 
 import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.node.backup.RecoveryRoutes;
+import io.bwbroker.node.backup.SecretRoutes;
 import io.bwbroker.node.backup.WitnessRoutes;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.documents.DocumentContext;
@@ -87,6 +88,7 @@ public final class ApiServer implements AutoCloseable {
         new ReconciliationRoutes(localDomain, worker, listings).addTo(routes);
         new RecoveryRoutes(broker).addTo(routes);
         new WitnessRoutes(broker).addTo(routes);
+        new SecretRoutes(broker).addTo(routes);
         new DisruptionRoutes(broker, listings).addTo(routes);
         new EventRoutes(broker, stateLoop).addTo(routes);
         dispatcher = new Dispatcher(

@@ -6,6 +6,7 @@ import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.core.model.store.MemoryStore;
 import io.bwbroker.core.recovery.RecoveryManager;
 import io.bwbroker.core.state.DomainState;
+import io.bwbroker.proto.Secret;
 import io.bwbroker.simulation.federation.ReplicationGroup.Disk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -117,6 +118,19 @@ public final class AbstractGroup implements ReplicationGroup {
     public void restore(Snapshot snapshot, boolean awaitsOperator) {
         rollBack(new Snapshot(snapshot.entryCount(), term));
         log.add(DomainState.serializeEntry(RecoveryManager.createRestoreRecord(awaitsOperator)));
+    }
+
+    /** After {@link #restore} of {@code snapshot}, adds the {@code secrets} of the carrier's directory. */
+    public void addRestoredSecrets(Snapshot snapshot, List<Secret> secrets) {
+        RecoveryManager.createSecretRecords(loadState(snapshot), secrets, domain.getMajorityTimeMs())
+                .forEach(record -> log.add(DomainState.serializeEntry(record)));
+    }
+
+    /** Returns what a backup of {@code snapshot} contains. */
+    public DomainState loadState(Snapshot snapshot) {
+        DomainState state = DomainState.loadWithoutCalendars(domain.getId(), new MemoryStore());
+        log.subList(0, snapshot.entryCount()).forEach(state::applyDurableEntry);
+        return state;
     }
 
     @Override

@@ -2,14 +2,18 @@ package io.bwbroker.simulation.random;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.RecoveryReport.NeighbourState;
+import io.bwbroker.core.api.SecretReport;
 import io.bwbroker.core.api.WitnessReport;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Link;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Secret;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
 import io.bwbroker.simulation.check.CheckedClient;
@@ -46,7 +50,9 @@ class RandomRollbackTest {
         /** Also books within one domain, and stops a neighbour of the domain that loses its state. */
         REVISIONS,
         /** Also changes the witnesses, and stops a neighbour for long enough to be absent and replaced. */
-        WITNESSES
+        WITNESSES,
+        /** Also rotates the secrets of all domains. */
+        SECRETS
     }
 
     private record Request(String originId, String id, ReservationRequest parameters) {}
@@ -72,6 +78,11 @@ class RandomRollbackTest {
     @Test
     void keepsPromisesWhileWitnessesChange() {
         runSeeds(Workload.WITNESSES, 200);
+    }
+
+    @Test
+    void keepsPromisesWhileSecretsRotate() {
+        runSeeds(Workload.SECRETS, 100);
     }
 
     private static void runSeeds(Workload workload, long seedCount) {
@@ -109,10 +120,14 @@ class RandomRollbackTest {
         private final boolean extended;
         private final boolean revises;
         private final boolean changesWitnesses;
+        private final boolean rotatesSecrets;
+        /** What the carriers' directories have. */
+        private final ListMultimap<String, Secret> secretsByDomain = ArrayListMultimap.create();
 
         Run(long seed, Workload workload) {
             extended = workload != Workload.PLAIN;
-            changesWitnesses = workload == Workload.WITNESSES;
+            rotatesSecrets = workload == Workload.SECRETS;
+            changesWitnesses = workload == Workload.WITNESSES || rotatesSecrets;
             revises = workload == Workload.REVISIONS || changesWitnesses;
             random = new Random(new SplittableRandom(~seed).nextLong());
             federation = new Federation(seed, RandomTopology.generate(random), BrokerOptions.DEFAULT, false);
@@ -171,6 +186,9 @@ class RandomRollbackTest {
             federation.trace("%s returns to %s, restored=%s", domain.getId(), snapshot, restored);
             if (restored) {
                 group.restore(snapshot, false);
+                if (rotatesSecrets && random.nextBoolean()) {
+                    group.addRestoredSecrets(snapshot, secretsByDomain.get(domain.getId()));
+                }
             } else {
                 group.rollBack(snapshot);
             }
@@ -180,6 +198,9 @@ class RandomRollbackTest {
                 startDomain(neighbour);
             }
             runBursts(random.nextInt(1, 6));
+            if (rotatesSecrets) {
+                supplyMissingSecrets(domain.getId());
+            }
             checker.checkHoldsEnd();
             scheduler.runForMs(5_000);
             ClientCall<RecoveryReport> report = checker.getRecovery(domain.getId());
@@ -232,6 +253,35 @@ class RandomRollbackTest {
                     domainId, (node, callback) -> node.getBroker().pinWitnesses(pinnedIds, callback));
         }
 
+        private void rotateSecret() {
+            String domainId = scheduler.drawElement(federation.getSpec().listDomainIds());
+            secretsByDomain.put(
+                    domainId,
+                    Secret.newBuilder()
+                            .setHigh(random.nextLong())
+                            .setLow(random.nextLong())
+                            .build());
+            sendSecrets(domainId);
+        }
+
+        /** As {@code carrier resume} does once the neighbours have answered. */
+        private void supplyMissingSecrets(String domainId) {
+            scheduler.runForMs(3_000);
+            ClientCall<RecoveryReport> report = checker.getRecovery(domainId);
+            scheduler.runUntil(report::isAnswered, 1_000);
+            if (!report.getValue().missingSecretIds().isEmpty()) {
+                sendSecrets(domainId);
+            }
+        }
+
+        private void sendSecrets(String domainId) {
+            List<Secret> secrets = List.copyOf(secretsByDomain.get(domainId));
+            checker.<SecretReport>callLeader(
+                    domainId,
+                    (node, callback) ->
+                            node.getBroker().addSecrets("operator", secrets, /* abandonsMissing= */ false, callback));
+        }
+
         private static void startDomain(SimulatedDomain domain) {
             IntStream.range(0, domain.getNodeCount()).forEach(index -> domain.restart(index, Disk.INTACT));
         }
@@ -258,6 +308,9 @@ class RandomRollbackTest {
                 }
                 while (revises && !requests.isEmpty() && random.nextBoolean()) {
                     scheduler.schedule(random.nextLong(100_000), this::reviseFeed);
+                }
+                while (rotatesSecrets && random.nextBoolean()) {
+                    scheduler.schedule(random.nextLong(100_000), this::rotateSecret);
                 }
                 if (random.nextInt(4) == 0) {
                     scheduler.schedule(random.nextLong(100_000), this::restartLeader);

@@ -41,6 +41,11 @@ public record DomainDirectory(Path path) {
         return path.resolve("replaced-tokens");
     }
 
+    /** Has the secret of each rotation, one a line and oldest first, because an earlier backup lacks it. */
+    public Path getSecretsFile() {
+        return path.resolve("secrets");
+    }
+
     /** Has the former operator token until its rotation has revoked it. */
     public Path getUnrevokedTokenFile() {
         return path.resolve("unrevoked-token");

@@ -108,6 +108,8 @@ public final class StoreKeys {
         STAGED_DEPOSIT('P'),
         /** {@code DelayedEvent} by attempt, until it is published. */
         DELAYED_EVENT('U'),
+        /** One {@code Secrets}, from the first rotation on. */
+        SECRETS('J'),
         /** One {@code WitnessState}. */
         WITNESS_STATE('W'),
         /** {@code DepositWindow} by neighbour. */
