@@ -109,3 +109,26 @@ a path through a killed or stopped carrier was refused after 4.1 to 4.5 s in bot
 | A signal that a marker has overtaken | Once without a limit. Then 32 a second on each path, and two more for each that is answered. |
 | A signal whose markers have not returned for about 4 s | One a second toward each neighbour |
 | A marker | After half of its wait or the last round trip, between 0.3 and 4 s. After a quarter of a longer wait, or four round trips that stay above 10 s, up to 60 s. |
+
+## Sharing the evidence of a queue
+
+Two of the load seeds 161 to 260 still had holds after 4 minutes. We suspected the markers that measure distance, and were wrong: they were 20 and 36 of over 10,000 marker hops. Counting each send by its cause showed three others.
+
+- A path learns of its queue only when its first marker returns, which took up to 100 s. Until then the backstop took the marker for lost, and repeated one signal a second toward each neighbour, each with its hops and answers.
+- Each new path began with markers 0.3 s apart.
+- A price survey gave up after 4 s, and the next one sent its quotes into the same queue.
+
+| Option | Verdict |
+| --- | --- |
+| Back the backstop off with a signal's age | Not built. After a long loss of signals and markers, it is what releases a hold within 10 s. |
+| Keep a survey open until its quotes are answered | Not built. Its markers would go on too. |
+| **Keep the longest recent round trip for each neighbour** | It spaces repeated markers, up to 4 s. The backstop waits for four of them, and no survey quotes through the neighbour while it is 4 s or more. |
+
+| Before, after | Seed 188 | Seed 240 | Seeds 161 to 260 |
+| --- | --- | --- | --- |
+| Repetitions by the backstop | 771, 56 | 1,989, 87 | |
+| Marker hops | 10,114, 5,036 | 12,424, 7,544 | 95,688, 76,266 |
+| Longest queue, s | 70, 29 | 99, 39 | |
+| Seeds that fail | | | 2, 0 |
+
+The three changes were not measured singly. The cost: beside a slow path, another one through the same neighbour replaces a lost marker after up to 4 s instead of 0.3, and its prices age.

@@ -320,7 +320,8 @@ public final class Outbox {
     private boolean mayRepeat(Entry entry, boolean drained, long nowMs) {
         return drained
                 ? !entry.repeated || repetitionLimit.tryAcquire(entry.getSignalPath(), nowMs)
-                : backstopLimit.tryAcquire(List.of(entry.getNeighbourId()), nowMs);
+                : !pathMonitor.isMarkerQueued(entry.getSignalPath())
+                        && backstopLimit.tryAcquire(List.of(entry.getNeighbourId()), nowMs);
     }
 
     private void handleTimeout(Entry entry) {

@@ -99,6 +99,7 @@ public final class PathMonitor {
     private final Scheduler scheduler;
     private final Consumer<List<String>> drainListener;
     private final Map<List<String>, PathState> statesByPath = new HashMap<>();
+    private final NeighbourQueues queues = new NeighbourQueues();
     private final PathDistances distances;
     private Transport transport = new Transport() {
         @Override
@@ -139,7 +140,7 @@ public final class PathMonitor {
         }
         long nowMs = scheduler.getMonotonicMs();
         PathState state = getState(path, nowMs);
-        if (state.isMarkerDue(SLOW_ROUND_TRIP_MS, nowMs)) {
+        if (state.isMarkerDue(Math.max(SLOW_ROUND_TRIP_MS, getRepetitionIntervalMs(path, state)), nowMs)) {
             sendMarker(path, state, nowMs);
         }
         return state.roundTripMs >= SLOW_ROUND_TRIP_MS
@@ -160,6 +161,7 @@ public final class PathMonitor {
             state.drainedMs = sentMs;
             state.reachedEnd = reachedEnd;
             state.recordRoundTrip(sentMs, nowMs);
+            queues.recordRoundTrip(path.getFirst(), state.roundTripMs, nowMs);
             state.waitStartMs = nowMs;
             drainListener.accept(path);
         }
@@ -183,7 +185,7 @@ public final class PathMonitor {
         if (state.drainedMs > sendMs) {
             return true;
         }
-        if (state.isMarkerDue(state.isAwaitingMarker() ? Outbox.MIN_INTERVAL_MS : 0, nowMs)) {
+        if (state.isMarkerDue(getRepetitionIntervalMs(path, state), nowMs)) {
             sendMarker(path, state, nowMs);
         }
         return false;
@@ -195,6 +197,26 @@ public final class PathMonitor {
         return state != null
                 && state.isAwaitingMarker()
                 && scheduler.getMonotonicMs() - state.waitStartMs >= MARKER_TIMEOUT_MS + state.getPacingIntervalMs();
+    }
+
+    /** Returns whether the queues that other markers have met behind the same neighbour explain why those of {@code path} are overdue. */
+    boolean isMarkerQueued(List<String> path) {
+        PathState state = statesByPath.get(path);
+        return state != null
+                && scheduler.getMonotonicMs() - state.waitStartMs
+                        < STANDING_ROUND_TRIP_FACTOR * getQueueingMs(path.getFirst());
+    }
+
+    /** Returns the longest recent round trip of a slow path through {@code neighbourId}, or 0. It sends no marker. */
+    public long getQueueingMs(String neighbourId) {
+        return queues.getRoundTripMs(neighbourId, scheduler.getMonotonicMs());
+    }
+
+    /** Returns the least time between an outstanding marker and the next one. */
+    private long getRepetitionIntervalMs(List<String> path, PathState state) {
+        return state.isAwaitingMarker()
+                ? Math.clamp(getQueueingMs(path.getFirst()), Outbox.MIN_INTERVAL_MS, MAX_MARKER_INTERVAL_MS)
+                : 0;
     }
 
     private boolean acceptsMarkers(List<String> path) {

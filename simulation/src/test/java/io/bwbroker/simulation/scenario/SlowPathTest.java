@@ -40,6 +40,20 @@ class SlowPathTest {
                 .isBetween(400, 400 + 2 * 45);
     }
 
+    /** Only the markers toward d1 have shown the round trip of 10 s when the first signal toward d2 leaves. */
+    @Test
+    void queueOfAnotherPathSuppressesRepetitions() {
+        network.setDelayUs("d0", "d1", 5_000_000);
+        scenario.client.reserve(scenario.getLeader("d0"), "near", Scenario.createRequest("d0", "d1", 1));
+        scenario.runForMs(12_000);
+        int initialCount = countSent("d0", "d1", Signal.Type.HOLD);
+        scenario.reserve("r", 1);
+        scenario.runForMs(9_000);
+
+        assertThat(findReservation("r").getPhase()).isEqualTo(Reservation.Phase.UNDECIDED);
+        assertThat(countSent("d0", "d1", Signal.Type.HOLD) - initialCount).isEqualTo(1);
+    }
+
     @Test
     void slowLogCausesNoRefusal() {
         scenario.blockCommits("d1");

@@ -9,6 +9,7 @@ import io.bwbroker.core.origin.attempts.OpenSignal;
 import io.bwbroker.core.origin.attempts.Operation;
 import io.bwbroker.core.origin.routing.RouteRanking;
 import io.bwbroker.core.origin.routing.RouteSearch;
+import io.bwbroker.core.state.PathMonitor;
 import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
@@ -134,6 +135,9 @@ final class PriceSurvey {
             return false;
         }
         Route route = candidate.route();
+        if (isBehindQueue(route)) {
+            return false;
+        }
         long rank = Objects.requireNonNull(metric.sumCosts(route)).rank();
         if (quoteCount == 0) {
             if (!search.hasRival(route, metric)) {
@@ -147,6 +151,12 @@ final class PriceSurvey {
         quoteCount++;
         openQuotes.add(new RouteQuote(route));
         return true;
+    }
+
+    /** Returns whether the answer of {@code route} may arrive after the survey's end, so that its quote would only lengthen a queue. */
+    private boolean isBehindQueue(Route route) {
+        PathMonitor monitor = negotiations.scheduler.getOutbox().getPathMonitor();
+        return monitor.getQueueingMs(route.domains().get(1)) >= Limits.DEADLINE_MS;
     }
 
     private boolean revealsPrice(Route route, Set<String> quotedDomains) {
