@@ -135,7 +135,7 @@ public final class ApiCall {
             return;
         }
         CallBudget budget = dispatcher.getEncodingBudget();
-        if (!budget.hasCapacity(getCaller(), true)) {
+        if (!budget.hasCapacity(getCaller(), Route.Priority.LOW)) {
             respond(Response.createShedProblem(exchange.getMethod(), "too many large answers are being encoded"));
             return;
         }

@@ -16,7 +16,6 @@ final class CallBudget {
 
     private static final String UNKNOWN_CALLER = "/unknown";
     private static final int BYTES_PER_WEIGHT = 1_024;
-    private static final int FREE_WEIGHT_MULTIPLE = 3;
 
     private final int maxWeight;
     private final Multiset<String> weights = HashMultiset.create();
@@ -33,8 +32,8 @@ final class CallBudget {
         return new Share(caller, 1 + byteCount / BYTES_PER_WEIGHT);
     }
 
-    boolean hasCapacity(String caller, boolean lowPriority) {
-        return weights.count(caller) < (lowPriority ? 1 : FREE_WEIGHT_MULTIPLE) * (maxWeight - weights.size());
+    boolean hasCapacity(String caller, Route.Priority priority) {
+        return weights.count(caller) < priority.freeWeightMultiple * (maxWeight - weights.size());
     }
 
     void addShare(Share share) {

@@ -107,7 +107,7 @@ public final class Dispatcher implements ConnectionSet.Handler {
         CallBudget.Share share = CallBudget.computeShare(exchange, credential);
         if (match.route().access() == Access.PUBLIC) {
             admitCall(exchange, match, share).runHandler(Credential.getDefaultInstance());
-        } else if (budget.hasCapacity(share.caller(), match.route().lowPriority())) {
+        } else if (budget.hasCapacity(share.caller(), match.route().priority())) {
             dispatchCall(admitCall(exchange, match, share), credential);
         } else {
             exchange.respond(Problems.OVERLOADED);

@@ -15,7 +15,7 @@ import java.util.function.Function;
  *
  * @param pattern a path in which at most two segments are parameters, written in braces
  * @param repeatable whether the call may run again when a leader failed before its outcome was known
- * @param lowPriority whether an overloaded node sheds the call before its caller's other calls
+ * @param priority an overloaded node sheds a caller's calls of a lower one first
  * @param maxBodyBytes 0 if the route takes no body
  * @param handler its result runs on the state thread, and on the leader unless {@code access} says otherwise; it may throw
  *     {@code InvalidInputException}
@@ -26,7 +26,7 @@ public record Route(
         Access access,
         Effect effect,
         boolean repeatable,
-        boolean lowPriority,
+        Priority priority,
         List<String> queryParameters,
         int maxBodyBytes,
         Handler handler) {
@@ -50,6 +50,20 @@ public record Route(
         LOCAL_OPERATOR
     }
 
+    public enum Priority {
+        LOW(1),
+        NORMAL(3),
+        /** For a release, which loses the time of its call if it is shed. */
+        HIGH(7);
+
+        /** A caller may hold this multiple of what is free in a {@link CallBudget}. */
+        final int freeWeightMultiple;
+
+        Priority(int freeWeightMultiple) {
+            this.freeWeightMultiple = freeWeightMultiple;
+        }
+    }
+
     /** Determines the roles that may make a call. */
     public enum Effect {
         READ,
@@ -70,7 +84,7 @@ public record Route(
                 access,
                 Effect.fromMethod(method),
                 true,
-                false,
+                Priority.NORMAL,
                 List.of(),
                 method.equals("GET") || method.equals("DELETE") ? 0 : ApiLimits.MAX_BODY_BYTES,
                 _ -> handler);
@@ -85,7 +99,7 @@ public record Route(
                 access,
                 Effect.fromMethod(method),
                 true,
-                false,
+                Priority.NORMAL,
                 List.of(),
                 ApiLimits.MAX_BODY_BYTES,
                 body -> {
@@ -95,26 +109,26 @@ public record Route(
     }
 
     public Route withoutRepetition() {
-        return new Route(method, pattern, access, effect, false, lowPriority, queryParameters, maxBodyBytes, handler);
+        return new Route(method, pattern, access, effect, false, priority, queryParameters, maxBodyBytes, handler);
     }
 
     public Route withEffect(Effect newEffect) {
         return new Route(
-                method, pattern, access, newEffect, repeatable, lowPriority, queryParameters, maxBodyBytes, handler);
+                method, pattern, access, newEffect, repeatable, priority, queryParameters, maxBodyBytes, handler);
     }
 
-    public Route withLowPriority() {
-        return new Route(method, pattern, access, effect, repeatable, true, queryParameters, maxBodyBytes, handler);
+    public Route withPriority(Priority newPriority) {
+        return new Route(
+                method, pattern, access, effect, repeatable, newPriority, queryParameters, maxBodyBytes, handler);
     }
 
     public Route withQueryParameters(String... names) {
-        return new Route(
-                method, pattern, access, effect, repeatable, lowPriority, List.of(names), maxBodyBytes, handler);
+        return new Route(method, pattern, access, effect, repeatable, priority, List.of(names), maxBodyBytes, handler);
     }
 
     /** A limit above {@link ApiLimits#MAX_BODY_BYTES} does not apply to a token of the wrong kind. */
     public Route withMaxBodyBytes(int byteCount) {
-        return new Route(method, pattern, access, effect, repeatable, lowPriority, queryParameters, byteCount, handler);
+        return new Route(method, pattern, access, effect, repeatable, priority, queryParameters, byteCount, handler);
     }
 
     /** Returns how long the handler may be silent by design. */

@@ -33,7 +33,7 @@ final class EventRoutes {
     private Route createRoute(String path, Route.Access access) {
         return new Route("GET", path, access, this::listEvents)
                 .withQueryParameters("after", Route.WAIT_PARAMETER)
-                .withLowPriority();
+                .withPriority(Route.Priority.LOW);
     }
 
     private void listEvents(ApiCall call) {

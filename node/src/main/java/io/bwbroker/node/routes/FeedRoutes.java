@@ -24,12 +24,12 @@ record FeedRoutes(DocumentContext.Factory contexts, BrokerService broker) {
 
     void addTo(RouteTable routes) {
         routes.add(new Route("GET", FEED_PATTERN, CUSTOMER, this::getFeed));
-        routes.add(new Route("DELETE", FEED_PATTERN, CUSTOMER, this::releaseFeed));
+        routes.add(new Route("DELETE", FEED_PATTERN, CUSTOMER, this::releaseFeed).withPriority(Route.Priority.HIGH));
         routes.add(new Route("GET", FEED_PATTERN + "/refund", CUSTOMER, this::getRefund));
         routes.add(Route.createWithParser(
                         "POST", FEED_PATTERN + "/quotes", CUSTOMER, FeedRequests::parseRevision, this::quoteRevision)
                 .withEffect(Route.Effect.READ)
-                .withLowPriority());
+                .withPriority(Route.Priority.LOW));
         routes.add(Route.createWithParser(
                 "PUT", REVISION_PATTERN, CUSTOMER, FeedRequests::parseRevision, this::putRevision));
         routes.add(new Route("GET", REVISION_PATTERN, CUSTOMER, this::getRevision));

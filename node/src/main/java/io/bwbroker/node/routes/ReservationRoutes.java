@@ -48,11 +48,12 @@ public final class ReservationRoutes {
         routes.add(Route.createWithParser(
                 "PUT", RESERVATION_PATTERN, CUSTOMER, ReservationRequests::parseRequest, this::putReservation));
         routes.add(new Route("GET", RESERVATION_PATTERN, CUSTOMER, this::getReservation));
-        routes.add(new Route("DELETE", RESERVATION_PATTERN, CUSTOMER, this::releaseReservation));
+        routes.add(new Route("DELETE", RESERVATION_PATTERN, CUSTOMER, this::releaseReservation)
+                .withPriority(Route.Priority.HIGH));
         routes.add(Route.createWithParser(
                         "POST", "/v1/quotes", CUSTOMER, ReservationRequests::parseRequest, this::createQuote)
                 .withEffect(Route.Effect.READ)
-                .withLowPriority());
+                .withPriority(Route.Priority.LOW));
         routes.add(new Route(
                         "GET", "/v1/reservations", CUSTOMER, call -> listPage(call, ReservationPage.Kind.RESERVATIONS))
                 .withQueryParameters(
@@ -68,7 +69,7 @@ public final class ReservationRoutes {
                         "POST", "/v1/transit-lookups", CUSTOMER, TransitLookup::parse, this::lookUpTransit)
                 .withEffect(Route.Effect.READ)
                 .withMaxBodyBytes(MAX_BULK_BODY_BYTES)
-                .withLowPriority());
+                .withPriority(Route.Priority.LOW));
     }
 
     private void putReservation(ApiCall call, ReservationRequest request) {

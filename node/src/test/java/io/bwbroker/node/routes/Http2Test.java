@@ -144,6 +144,29 @@ class Http2Test extends ThreadingFixture {
         }
     }
 
+    /** The stalled log delays every answer but a 429, and the calls of one connection are admitted in order. */
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/reservations/unknown", "/v1/feeds/unknown"})
+    void admitsReleaseWhileSheddingSetups(String path) throws Exception {
+        maxCallCount = 12;
+        int callerLimit = 9;
+        startDomain(1);
+        domain.logStalled = true;
+        try (Http2Socket socket = new Http2Socket(domain, 0)) {
+            for (int index = 0; index < callerLimit; index++) {
+                socket.writeRequest("PUT", "/v1/reservations/r" + index, CUSTOMER_TOKEN, BODY);
+            }
+            socket.flush();
+            waitUntil(() -> domain.getOpenReservationCount(0) == callerLimit);
+            int releaseId = socket.writeRequest("DELETE", path, CUSTOMER_TOKEN, "");
+            int setupId = socket.writeRequest("PUT", "/v1/reservations/shed", CUSTOMER_TOKEN, BODY);
+            assertThat(socket.readStatus(setupId)).isEqualTo(429);
+
+            domain.logStalled = false;
+            assertThat(socket.readStatus(releaseId)).isIn(404, 503);
+        }
+    }
+
     @Test
     void shedsIncompleteRequestWhileOverloaded() throws Exception {
         requestTimeoutMs = 400;
