@@ -41,6 +41,7 @@
 - [Thousands of followers of one event feed](decisions/event-followers.md)
 - [Keeping callers from occupying the state thread](decisions/edge-loop.md)
 - [Markers instead of timers, and one queue for all work](decisions/path-markers.md)
+- [The time of a release that cannot be recorded yet](decisions/waiting-releases.md)
 - [A busy leader stays the leader](decisions/busy-leader.md)
 - [Bounded turns of the state thread](decisions/bounded-turns.md)
 - [A leader with a throttled uplink](decisions/throttled-leader.md)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Reservation;
@@ -59,6 +60,75 @@ class AdmissionTest {
                     .map(domainId -> getReleasedAtS(domainId, released))
                     .containsOnly(releasedAtS);
         });
+    }
+
+    /** The client repeats its call every 7 s, or after a pause of 49 s, which ends the claim to the first call's time. */
+    @ParameterizedTest
+    @CsvSource({
+        "false, 1, 3, 0",
+        "true, 1, 3, 0",
+        "false, 15, 7, 0",
+        "true, 15, 7, 0",
+        "false, 2, 49, 98",
+        "true, 2, 49, 98"
+    })
+    void releaseBehindAnotherChangeKeepsTheTimeOfItsCall(
+            boolean releasesFeed, int callCount, int intervalS, int expectedDelayS) {
+        reserveAll(1);
+        scenario.blockCommits("d2");
+        scenario.client.reviseFeed(
+                scenario.getLeader("d0"),
+                "r0",
+                "wider",
+                FeedRevision.newBuilder().setMbps(2).build());
+        scenario.runForMs(2_000);
+        long calledAtS = getNowS();
+        Runnable release = releasesFeed
+                ? () -> scenario.client.releaseFeed(scenario.getLeader("d0"), "r0")
+                : () -> scenario.client.release(scenario.getLeader("d0"), "r0");
+        for (int callIndex = 0; callIndex < callCount; callIndex++) {
+            release.run();
+            scenario.runForMs(intervalS * 1_000L);
+        }
+        assertThat(findReservation("r0").getPhase()).isEqualTo(Reservation.Phase.CONFIRMED);
+        scenario.getGroup("d2").setCommitsBlocked(false);
+        release.run();
+        scenario.finishAndExpect("r0", Reservation.Phase.RELEASED);
+
+        Reservation replacement = findReservation(findReservation("r0").getReplacedBy());
+        assertThat(replacement.getPhase()).isEqualTo(Reservation.Phase.RELEASED);
+        assertThat(List.of("d0", "d1", "d2"))
+                .map(domainId -> getReleasedAtS(domainId, replacement))
+                .containsOnly(calledAtS + expectedDelayS);
+    }
+
+    @Test
+    void expiredReleaseHasNoEffectAndDatesNoLaterPurchaseBack() {
+        reserveAll(1);
+        scenario.blockCommits("d2");
+        scenario.client.reviseFeed(
+                scenario.getLeader("d0"),
+                "r0",
+                "wider",
+                FeedRevision.newBuilder().setMbps(2).build());
+        scenario.runUntilSettled();
+        scenario.client.releaseFeed(scenario.getLeader("d0"), "r0");
+        scenario.runForMs(7_000);
+        scenario.getGroup("d2").setCommitsBlocked(false);
+        scenario.runForMs(5_000);
+        long revisedAtS = getNowS();
+        ClientCall<GroupStatus> revision = scenario.client.reviseFeed(
+                scenario.getLeader("d0"),
+                "r0",
+                "widest",
+                FeedRevision.newBuilder().setMbps(3).build());
+        scenario.runForMs(5_000);
+        scenario.client.releaseFeed(scenario.getLeader("d0"), "r0");
+        scenario.runUntilSettled();
+
+        Reservation last =
+                findReservation(revision.getValue().getReservations(0).getRequestId());
+        assertThat(last.getReleasedAtS()).isEqualTo(revisedAtS);
     }
 
     @Test
@@ -153,7 +223,7 @@ class AdmissionTest {
     }
 
     private void declareOutage(String linkId) {
-        long startS = scenario.getLeader("d0").getBroker().getLocalView().getTimeMs() / 1000;
+        long startS = getNowS();
         Outage outage = Outage.newBuilder()
                 .setId(linkId)
                 .setLink(linkId)
@@ -165,6 +235,10 @@ class AdmissionTest {
                 "putOutage",
                 (broker, callback) -> broker.putOutage("operator", outage, callback));
         scenario.runUntilSettled();
+    }
+
+    private long getNowS() {
+        return scenario.getLeader("d0").getBroker().getLocalView().getTimeMs() / 1000;
     }
 
     private List<String> reserveAll(int requestCount) {

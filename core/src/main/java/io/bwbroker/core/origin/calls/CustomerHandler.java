@@ -45,6 +45,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,7 @@ public final class CustomerHandler {
     private final OpenOperations operations;
     private final PartialReleases partialReleases;
     private final RequestResolver resolver;
+    final ReleaseTimes releaseTimes;
 
     public CustomerHandler(
             DomainState state,
@@ -97,6 +99,7 @@ public final class CustomerHandler {
         this.operations = operations;
         this.partialReleases = partialReleases;
         this.resolver = resolver;
+        this.releaseTimes = new ReleaseTimes(environment);
     }
 
     public void reserve(String customer, String requestId, ReservationRequest request, PendingCall<Reservation> call) {
@@ -145,10 +148,11 @@ public final class CustomerHandler {
 
     public void release(String customer, String requestId, PendingCall<Reservation> call) {
         ByteString key = StoreKeys.createReservationKey(customer, requestId);
+        LongSupplier callTimeS = releaseTimes.trackCall(key, call);
         loadCertain(customer, requestId, call, reservation -> {
             switch (reservation.getPhase()) {
                 case CONFIRMED, RELEASING, RELEASED ->
-                    loadPresentVersion(reservation, call, () -> startRelease(key, call));
+                    loadPresentVersion(reservation, call, () -> startRelease(key, callTimeS, call));
                 default ->
                     throw new InvalidInputException(
                             Reply.Kind.CONFLICT, "request_id", "the reservation " + requestId + " is not confirmed");
@@ -366,20 +370,19 @@ public final class CustomerHandler {
     }
 
     /** A decided change of another part of the feed may wait for an unreachable domain, so the release does not wait for it. */
-    private void startRelease(ByteString key, PendingCall<Reservation> call) {
+    private void startRelease(ByteString key, LongSupplier callTimeS, PendingCall<Reservation> call) {
+        Runnable retry = () -> startRelease(key, callTimeS, call);
         Reservation present = getPresentVersion(key);
         if (Reservations.isCommitting(present)
-                && awaitRecoveredMembers(
-                        present.getCustomer(), present.getRequestId(), call, () -> startRelease(key, call))) {
+                && awaitRecoveredMembers(present.getCustomer(), present.getRequestId(), call, retry)) {
             return;
         }
-        Runnable retry = () -> startRelease(key, call);
         PartialRelease partial = partialReleases.planRelease(getExisting(key));
         if (partial != null) {
             if (!awaitRecoveredMembers(present.getCustomer(), present.getRequestId(), call, retry)
                     && !awaitOtherChange(present.getCustomer(), Reservations.getFeedId(present), call, retry)
                     && partial.listRemainders().stream().noneMatch(member -> awaitOtherChange(member, call, retry))) {
-                partial.start(call, ending -> answerAfterReleases(key, ending, call));
+                partial.start(call, callTimeS.getAsLong(), ending -> answerAfterReleases(key, ending, call));
             }
             return;
         }
@@ -408,7 +411,7 @@ public final class CustomerHandler {
                 other.retryAfterOutcome(call, retry);
                 return;
             }
-            releases.startRelease(ReleaseCredits.begin(log, present, environment.getDomainTimeMs() / 1000)
+            releases.startRelease(ReleaseCredits.beginAfterWait(log, present, callTimeS.getAsLong(), feeds.getNowS())
                     .build());
         }
         List<Reservation> ending = new ArrayList<>(List.of(present));

@@ -7,6 +7,7 @@ import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.names.Identifiers;
+import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.origin.attempts.Operation;
 import io.bwbroker.core.origin.feeds.Feeds;
 import io.bwbroker.core.origin.feeds.ReleaseCredits;
@@ -31,6 +32,7 @@ import io.bwbroker.proto.Reservation;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -131,7 +133,16 @@ public record FeedHandler(
     }
 
     public void releaseFeed(String customer, String feedId, PendingCall<FeedStatus> call) {
-        Runnable retry = () -> releaseFeed(customer, feedId, call);
+        Identifiers.checkRequestId("feed_id", feedId);
+        releaseFeed(
+                customer,
+                feedId,
+                customers.releaseTimes.trackCall(StoreKeys.createFeedKey(customer, feedId), call),
+                call);
+    }
+
+    private void releaseFeed(String customer, String feedId, LongSupplier callTimeS, PendingCall<FeedStatus> call) {
+        Runnable retry = () -> releaseFeed(customer, feedId, callTimeS, call);
         loadFeed(customer, feedId, Reply.Kind.CONFLICT, call, feed -> {
             if (customers.awaitOtherChange(customer, feed.feed().getFeedId(), call, retry)) {
                 return;
@@ -139,6 +150,7 @@ public record FeedHandler(
             if (!feed.feed().getReleased() || !feed.feed().getDeleted()) {
                 transactions.applyChanges(Group.newBuilder()
                         .setCustomer(customer)
+                        .setReleasedAtS(callTimeS.getAsLong())
                         .addAllReleasedRequestIds(Lists.transform(feed.listBooked(), Reservation::getRequestId))
                         .addChanges(FeedChange.newBuilder()
                                 .setFeedId(feed.feed().getFeedId())

@@ -107,7 +107,7 @@ public final class PartialReleases {
         }
 
         /** It is recorded at once, like any release. {@code onConfirmed} receives the reservations whose release has begun. No other change of the feed may be in progress. */
-        void start(PendingCall<Reservation> call, Consumer<List<Reservation>> onConfirmed) {
+        void start(PendingCall<Reservation> call, long calledAtS, Consumer<List<Reservation>> onConfirmed) {
             if (isWhole) {
                 feeds.appendReleaseGroup(
                         present.getCustomer(),
@@ -115,8 +115,9 @@ public final class PartialReleases {
                         List.of(),
                         Lists.transform(plan.releases(), Reservation::getRequestId));
                 plan.releases()
-                        .forEach(booked -> releases.startRelease(ReleaseCredits.begin(log, booked, feeds.getNowS())
-                                .build()));
+                        .forEach(booked -> releases.startRelease(
+                                ReleaseCredits.beginAfterWait(log, booked, calledAtS, feeds.getNowS())
+                                        .build()));
                 onConfirmed.accept(plan.releases());
                 return;
             }
@@ -133,7 +134,7 @@ public final class PartialReleases {
                             .setRequestId(present.getRequestId())
                             .setDeletedRequestId(requestId));
             if (plan.members().isEmpty()) {
-                transactions.applyChanges(group.build());
+                transactions.applyChanges(group.setReleasedAtS(calledAtS).build());
                 onConfirmed.accept(ending);
                 return;
             }

@@ -200,6 +200,8 @@ final class Confirmation {
                     .setDigest(group.getDigest())
                     .setMemberCount(group.getRequestIdsCount())
                     .setArrivalMs(arrivalMs));
+        } else if (group.hasReleasedAtS()) {
+            release.setReleasedAtS(group.getReleasedAtS());
         }
         return release.build();
     }

@@ -24,6 +24,11 @@ public final class ReleaseCredits {
                 confirmed, Objects.requireNonNull(log.findAttemptRecord(confirmed.getAttempt())), releasedAtS);
     }
 
+    /** As {@link #begin}, for a call that may have waited for the change that has bought {@code confirmed}. */
+    public static Reservation.Builder beginAfterWait(LeaderLog log, Reservation confirmed, long calledAtS, long nowS) {
+        return begin(log, confirmed, Math.max(calledAtS, Math.min(confirmed.getArrivalMs() / 1000, nowS)));
+    }
+
     /** Returns {@code old} as {@code RELEASING}, also with what each domain of both paths credits for {@code replacement}. */
     public static Reservation.Builder beginReplacement(LeaderLog log, Reservation old, Reservation replacement) {
         // Null while a recovery adopts the replacement.

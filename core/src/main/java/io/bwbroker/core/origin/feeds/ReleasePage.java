@@ -73,8 +73,9 @@ public final class ReleasePage {
         // admitted.
         long releasedAtS =
                 release.hasGroupRelease() ? release.getGroupRelease().getArrivalMs() / 1000 : feeds.getNowS();
-        Reservation.Builder row =
-                ReleaseCredits.begin(log, booked, release.hasReleasedAtS() ? release.getReleasedAtS() : releasedAtS);
+        Reservation.Builder row = release.hasReleasedAtS()
+                ? ReleaseCredits.beginAfterWait(log, booked, release.getReleasedAtS(), feeds.getNowS())
+                : ReleaseCredits.begin(log, booked, releasedAtS);
         if (release.hasGroupRelease()) {
             row.setGroupRelease(
                     release.getGroupRelease().toBuilder().setCreditMicros(Reservations.sumCreditsMicros(row)));

@@ -77,6 +77,10 @@ public final class PendingCalls {
             complete(new Reply.Failure<>(kind, "", detail));
         }
 
+        public void failWithoutOutcome() {
+            fail(Reply.Kind.UNAVAILABLE, "no outcome is known yet; repeat the call");
+        }
+
         /** Answers once the state that the reply was derived from is committed and known to have been current. */
         public void completeAfterBarrier(Reply<T> reply) {
             log.getOpenEntry().runWhenDurable(() -> complete(reply));
@@ -157,7 +161,7 @@ public final class PendingCalls {
             } else if (action == null && permit != null && !permit.isReleased()) {
                 fail(Reply.Kind.OVERLOADED, "the quote took too long; nothing was recorded");
             } else if (action == null || nowMs - startMs >= Limits.CALL_TIMEOUT_MS + BARRIER_TIMEOUT_MS) {
-                fail(Reply.Kind.UNAVAILABLE, "no outcome is known yet; repeat the call");
+                failWithoutOutcome();
             } else {
                 timeoutAction = () -> {};
                 action.run();
