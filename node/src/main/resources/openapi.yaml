@@ -1206,6 +1206,54 @@ paths:
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/members:
+    get:
+      operationId: getMembers
+      tags: [operator]
+      summary: Get the leader's members, which follow the published nodes
+      responses:
+        "200":
+          description: The members.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Membership"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/members/{id}:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    put:
+      operationId: addMember
+      tags: [operator]
+      summary: Publish a new node, which votes once it has caught up
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/AddressRequest"}}}
+      responses:
+        "200":
+          description: The change is durable.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeAddress"}}}
+        "409":
+          description: The node has another address.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: removeMember
+      tags: [operator]
+      summary: Withdraw a node, which the leader then removes from the members
+      responses:
+        "200":
+          description: The change is durable.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}
+        "404":
+          description: The domain has nothing with this ID.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "409":
+          description: The other voters would have no available majority.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/domain/ca-certificates:
     put:
       operationId: setCaCertificates
@@ -2516,6 +2564,17 @@ components:
       additionalProperties: false
       properties:
         target: {type: string, description: The ID of the node that is to lead.}
+    Membership:
+      type: object
+      additionalProperties: true
+      required: [version, nodes]
+      properties:
+        version: {type: integer, description: Grows with each change.}
+        nodes:
+          type: array
+          items: {type: string}
+          description: The node IDs by member index. An unused index has the empty string.
+        learner: {type: string, description: The node that does not vote yet.}
     PreferredLeaders:
       type: object
       additionalProperties: true

@@ -16,6 +16,8 @@ import io.bwbroker.node.peer.PeerNetwork;
 import io.bwbroker.node.routes.ApiServer;
 import io.bwbroker.node.security.NodeIdentity;
 import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.NodeAddress;
+import io.bwbroker.raft.replica.GroupMembers;
 import io.bwbroker.raft.replica.RaftReplica;
 import io.bwbroker.raft.replica.Replica;
 import io.bwbroker.raft.replica.ReplicaDirectory;
@@ -31,7 +33,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.List;
 import java.util.Properties;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -73,6 +74,7 @@ final class Node {
     private final StateThreadPriority priority = new StateThreadPriority(
             Path.of("/proc/thread-self/schedstat"), StateThreadPriority::changeNiceValue, System.nanoTime());
     private long lastReadNanos = System.nanoTime();
+    private boolean isWatchdogStarted;
     private boolean stopping;
     private boolean running = true;
 
@@ -88,7 +90,10 @@ final class Node {
                 EventLoops.create(eventLoop, new NodeSettings(properties).readBoolean("ioThreads", hasOwnCores));
         NodeIdentity identity = NodeIdentity.load(config);
         directory = ReplicaDirectory.open(
-                config.dataDir(), config.resolveProgressFile(), config.members().size(), this::executeOnStateThread);
+                config.dataDir(),
+                config.resolveProgressFile(),
+                config.membership().listMemberIds().size(),
+                this::executeOnStateThread);
         ReplicaStorage storage = directory.getStorage();
         peers = new PeerNetwork(config, identity, loops, worker);
         peers.setFatalErrorHandler(fatalErrorHandler);
@@ -103,8 +108,7 @@ final class Node {
         ReplicaOptions replicaOptions = ReplicaOptions.fromProperties(properties);
         replica = new RaftReplica(
                 new ReplicaEnvironment(
-                        config.members().size(),
-                        config.getLocalIndex(),
+                        new GroupMembers(config.membership(), config.node()),
                         peers.getGroupTransport(),
                         peers.getNetworkProbe(),
                         System::nanoTime,
@@ -142,7 +146,7 @@ final class Node {
                 diskMonitor::getUsage,
                 ApiLimits.DEFAULT);
         environment.setConfigListener(this::onConfigChanged);
-        updatePreferredLeaders();
+        configureReplica(broker.getLocalView().getConfig());
         // Off by default because G1 bounds its garbage without a full collection; turn it on with the serial collector.
         // See journal/decisions/long-life.md.
         if (new NodeSettings(properties).readBoolean("trimHeap", false)) {
@@ -180,9 +184,7 @@ final class Node {
     }
 
     void run() {
-        if (config.members().size() > 1) {
-            watchdog.start();
-        }
+        startWatchdog();
         while (running) {
             runIteration();
         }
@@ -219,7 +221,7 @@ final class Node {
         executeOnStateThread(() -> {
             stopping = true;
             boolean leading = replica.getStatus().role() == Replica.Role.LEADER
-                    && config.members().size() > 1;
+                    && replica.getMembership().listVoterIds().size() > 1;
             replica.transferLeadership();
             scheduleExit(leading ? HANDOVER_TIMEOUT_MS : 0);
         });
@@ -228,22 +230,32 @@ final class Node {
         }
     }
 
-    private void onConfigChanged() {
+    private void onConfigChanged(DomainConfig changed) {
         api.onConfigChanged();
-        executeOnStateThread(this::updatePreferredLeaders);
+        configureReplica(changed);
     }
 
-    private void updatePreferredLeaders() {
-        List<String> memberIds =
-                config.members().stream().map(NodeConfig.Member::id).toList();
-        replica.setPreferredLeaders(broker.getLocalView().getConfig().getPreferredLeaders().getNodesList().stream()
-                .map(memberIds::indexOf)
-                .filter(index -> index >= 0)
+    private void configureReplica(DomainConfig domainConfig) {
+        replica.setPreferredLeaders(domainConfig.getPreferredLeaders().getNodesList());
+        replica.setTargetMembers(domainConfig.getDirectory().getDomainsList().stream()
+                .filter(descriptor -> descriptor.getId().equals(config.domain()))
+                .limit(1)
+                .flatMap(descriptor -> descriptor.getNodesList().stream())
+                .map(NodeAddress::getId)
                 .toList());
+    }
+
+    /** A single node needs none, but it may get peers. */
+    private void startWatchdog() {
+        if (!isWatchdogStarted && replica.getMembership().listMemberIds().size() > 1) {
+            isWatchdogStarted = true;
+            watchdog.start();
+        }
     }
 
     private void onStatusChanged(Replica.Status status) {
         peers.setStatus(status);
+        startWatchdog();
         if (stopping && status.leaderIndex() >= 0 && status.leaderIndex() != config.getLocalIndex()) {
             scheduleExit(DRAIN_MS);
         }

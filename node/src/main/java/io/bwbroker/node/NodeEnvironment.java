@@ -40,7 +40,7 @@ final class NodeEnvironment implements BrokerEnvironment {
     private Directory directory = Directory.getDefaultInstance();
     private final Optional<String> bootClockId = readBootClockId();
     private @Nullable RaftReplica replica;
-    private Runnable configListener = () -> {};
+    private Consumer<DomainConfig> configListener = _ -> {};
     private LongSupplier verifiedClock = () -> 0;
     private long domainTimeMs;
     /** The monotonic time at which {@code domainTimeMs} was read. */
@@ -60,7 +60,7 @@ final class NodeEnvironment implements BrokerEnvironment {
         replica = newReplica;
     }
 
-    void setConfigListener(Runnable listener) {
+    void setConfigListener(Consumer<DomainConfig> listener) {
         configListener = listener;
     }
 
@@ -151,7 +151,7 @@ final class NodeEnvironment implements BrokerEnvironment {
 
     @Override
     public void onConfigDurable(DomainConfig config) {
-        configListener.run();
+        configListener.accept(config);
         if (!config.getDirectory().equals(directory)) {
             directory = config.getDirectory();
             peers.setDirectory(directory, config.getFormerNeighboursList());

@@ -34,6 +34,8 @@ import picocli.CommandLine.Parameters;
             RotateSecretCommand.class,
             PreferLeaderCommand.class,
             RestartCommand.class,
+            AddNodeCommand.class,
+            RemoveNodeCommand.class,
             ReplaceNodeCommand.class,
             BackupCommand.class,
             VerifyBackupCommand.class,

@@ -1,14 +1,7 @@
 package io.bwbroker.cli.carrier;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.bwbroker.cli.support.ClusterManifest;
 import io.bwbroker.cli.support.ClusterManifest.Node;
 import io.bwbroker.cli.support.CommandException;
-import io.bwbroker.cli.support.nodes.DomainDirectory;
-import io.bwbroker.cli.support.nodes.DomainWriter;
-import io.bwbroker.cli.support.nodes.LocalCluster;
-import io.bwbroker.client.Json;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.config.NodeConfig.Member;
 import io.bwbroker.node.config.NodeConfigFile;
@@ -96,23 +89,14 @@ final class ReplaceNodeCommand implements Callable<Integer> {
         if (ReplicaDirectory.hasState(dataDirectory)) {
             RestoreCommand.archiveState(dataDirectory);
         }
-        DomainDirectory files = carrier.getFiles();
-        for (Member member : members) {
-            // Editing the JSON keeps the paths in it relative.
-            Path file = files.getConfigFile(member.id());
-            ObjectNode config = (ObjectNode) Json.MAPPER.readTree(file.toFile());
-            ArrayNode array = config.putArray("members");
-            for (Member other : members) {
-                array.add(Carrier.toJson(DomainWriter.toAddress(other)));
-            }
-            if (member.id().equals(nodeId)) {
+        MemberFiles files = new MemberFiles(carrier);
+        files.editConfigs(members, (id, config) -> {
+            if (id.equals(nodeId)) {
                 config.remove("bind_host");
             }
-            ClusterManifest.writePrivateFile(file, config.toPrettyString() + "\n");
-        }
-        new Authorities(files).issueCertificate(NodeConfigFile.read(files.getConfigFile(nodeId)));
-        try (LocalCluster cluster = carrier.openCluster()) {
-            carrier.writeDomain(cluster.getDomain(carrier.readDomain().id()));
-        }
+        });
+        new Authorities(carrier.getFiles())
+                .issueCertificate(NodeConfigFile.read(carrier.getFiles().getConfigFile(nodeId)));
+        files.writeManifest(members);
     }
 }

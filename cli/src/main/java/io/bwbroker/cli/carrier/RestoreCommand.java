@@ -2,7 +2,6 @@ package io.bwbroker.cli.carrier;
 
 import com.google.common.primitives.Longs;
 import io.bwbroker.cli.support.ClusterManifest.Domain;
-import io.bwbroker.cli.support.ClusterManifest.Node;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.nodes.DomainWriter;
 import io.bwbroker.node.backup.Backup;
@@ -12,6 +11,7 @@ import io.bwbroker.proto.CaCertificates;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.NodeAddress;
+import io.bwbroker.raft.replica.Membership;
 import io.bwbroker.raft.replica.OfflineReplica;
 import io.bwbroker.raft.replica.ReplicaDirectory;
 import io.bwbroker.raft.storage.LogPosition;
@@ -19,7 +19,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -50,12 +52,26 @@ final class RestoreCommand implements Callable<Integer> {
                     "Admits again as soon as the domain has recovered from every neighbour, without `carrier resume`.")
     private boolean keepsAdmitting;
 
+    @Option(
+            names = "--remove-node",
+            paramLabel = "NODE",
+            description = "Restores the domain without this node. Repeatable.")
+    private List<String> removedIds = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException {
         try (var _ = carrier.acquireLock();
                 Backup backup = Backup.open(file)) {
             Domain domain = carrier.readDomain();
-            List<NodeConfig> nodes = carrier.readNodeConfigs();
+            MemberFiles files = new MemberFiles(carrier);
+            removedIds.forEach(files::checkKnownNode);
+            List<NodeConfig> allNodes = carrier.readNodeConfigs();
+            List<NodeConfig> nodes = allNodes.stream()
+                    .filter(node -> !removedIds.contains(node.node()))
+                    .toList();
+            if (nodes.isEmpty()) {
+                throw new CommandException("--remove-node must leave at least one node");
+            }
             DomainDescriptor descriptor = findMatchingDescriptor(backup, domain);
             List<String> runningNodeIds = carrier.findRunningNodeIds(domain.nodes());
             if (!runningNodeIds.isEmpty()) {
@@ -70,7 +86,7 @@ final class RestoreCommand implements Callable<Integer> {
                         + " holds state that may be newer than the backup; add --replace-data to replace it");
             }
             Instant now = Instant.now();
-            LogPosition position = computePosition(backup, nodes, now);
+            LogPosition position = computePosition(backup, allNodes, now);
             for (ConfigChange change : listChanges(descriptor, nodes)) {
                 backup.changeConfig(change, now);
             }
@@ -85,6 +101,17 @@ final class RestoreCommand implements Callable<Integer> {
             // All old state goes first, so that an interrupted restore never leaves both kinds.
             for (Path dataDirectory : usedDirectories) {
                 archiveState(dataDirectory);
+            }
+            if (!listNodeIds(descriptor).equals(listNodeIds(nodes))
+                    || allNodes.size() > nodes.size()
+                    || nodes.stream().anyMatch(node -> node.membership().version() > 0)) {
+                // The term exceeds the version on every former member's disk.
+                files.writeMembers(
+                        nodes.stream().map(NodeConfig::getLocalMember).toList(),
+                        Membership.ofVoters(position.term(), listNodeIds(nodes)));
+                for (String nodeId : removedIds) {
+                    files.archiveNode(nodeId);
+                }
             }
             for (NodeConfig node : nodes) {
                 backup.restoreNode(node.dataDir(), position);
@@ -110,19 +137,22 @@ final class RestoreCommand implements Callable<Integer> {
     }
 
     private DomainDescriptor findMatchingDescriptor(Backup backup, Domain domain) {
-        List<String> nodeIds = domain.nodes().stream().map(Node::id).toList();
+
         return backup.getState().getConfig().getMessage().getDirectory().getDomainsList().stream()
                 .filter(descriptor ->
                         descriptor.getId().equals(backup.getHeader().domain())
-                                && descriptor.getId().equals(domain.id())
-                                && descriptor.getNodesList().stream()
-                                        .map(NodeAddress::getId)
-                                        .toList()
-                                        .equals(nodeIds))
+                                && descriptor.getId().equals(domain.id()))
                 .findFirst()
-                .orElseThrow(() -> new CommandException(
-                        file + " is a backup of domain " + backup.getHeader().domain() + ", not of domain "
-                                + domain.id() + " with the nodes " + nodeIds));
+                .orElseThrow(() -> new CommandException(file + " is a backup of domain "
+                        + backup.getHeader().domain() + ", not of domain " + domain.id()));
+    }
+
+    private static List<String> listNodeIds(DomainDescriptor descriptor) {
+        return descriptor.getNodesList().stream().map(NodeAddress::getId).toList();
+    }
+
+    private static List<String> listNodeIds(List<NodeConfig> nodes) {
+        return nodes.stream().map(NodeConfig::node).toList();
     }
 
     private LogPosition computePosition(Backup backup, List<NodeConfig> nodes, Instant now) throws IOException {
@@ -145,13 +175,25 @@ final class RestoreCommand implements Callable<Integer> {
         }
     }
 
-    /** The directory's addresses and CAs may be newer than the backup's, and the domain needs them. */
+    /** The directory's nodes, addresses and CAs may be newer than the backup's, and the domain needs them. */
     private List<ConfigChange> listChanges(DomainDescriptor descriptor, List<NodeConfig> nodes) {
         List<ConfigChange.Builder> changes = new ArrayList<>();
+        Deque<String> obsoleteIds = new ArrayDeque<>(listNodeIds(descriptor));
+        obsoleteIds.removeAll(listNodeIds(nodes));
+        // A descriptor has at least one node after each change, so the last removal may have to follow an addition.
+        int deferredCount = obsoleteIds.size() == descriptor.getNodesCount() ? 1 : 0;
+        while (obsoleteIds.size() > deferredCount) {
+            changes.add(ConfigChange.newBuilder().setRemoveNode(obsoleteIds.remove()));
+        }
         for (NodeConfig node : nodes) {
             NodeAddress address = DomainWriter.toAddress(node.getLocalMember());
-            if (!descriptor.getNodesList().contains(address)) {
+            if (!listNodeIds(descriptor).contains(node.node())) {
+                changes.add(ConfigChange.newBuilder().setAddNode(address));
+            } else if (!descriptor.getNodesList().contains(address)) {
                 changes.add(ConfigChange.newBuilder().setSetNodeAddress(address));
+            }
+            if (!obsoleteIds.isEmpty()) {
+                changes.add(ConfigChange.newBuilder().setRemoveNode(obsoleteIds.remove()));
             }
         }
         List<String> certificates = new Authorities(carrier.getFiles()).readTrustedCertificates();

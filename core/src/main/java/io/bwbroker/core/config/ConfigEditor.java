@@ -122,6 +122,26 @@ public final class ConfigEditor {
                                 NodeAddress::getId,
                                 change.getSetNodeAddress().getId()),
                         change.getSetNodeAddress());
+            case ADD_NODE -> {
+                if (!own.getNodesList().contains(change.getAddNode())) {
+                    checkAbsent(
+                            "node",
+                            own.getNodesList(),
+                            NodeAddress::getId,
+                            change.getAddNode().getId());
+                    own.addNodes(change.getAddNode());
+                }
+            }
+            case REMOVE_NODE -> {
+                own.removeNodes(getIndex("node", own.getNodesList(), NodeAddress::getId, change.getRemoveNode()));
+                if (config.hasPreferredLeaders()) {
+                    result.getPreferredLeadersBuilder()
+                            .clearNodes()
+                            .addAllNodes(Iterables.filter(
+                                    config.getPreferredLeaders().getNodesList(),
+                                    nodeId -> !nodeId.equals(change.getRemoveNode())));
+                }
+            }
             case SET_CA_CERTIFICATES ->
                 own.clearCaCertificates()
                         .addAllCaCertificates(change.getSetCaCertificates().getCertificatesList());
@@ -180,6 +200,8 @@ public final class ConfigEditor {
                 || change.hasRemoveLink()
                 || change.hasRemoveSite()
                 || change.hasSetNodeAddress()
+                || change.hasAddNode()
+                || change.hasRemoveNode()
                 || change.hasSetCaCertificates();
     }
 

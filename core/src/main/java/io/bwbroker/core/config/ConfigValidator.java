@@ -113,7 +113,7 @@ public final class ConfigValidator {
                 checkCapacity(change.getAddSite().getCapacityMbps());
                 checkLinkIdsUnused(domainId, Set.of(change.getAddSite().getId()), config.getDirectory());
             }
-            case SET_NODE_ADDRESS, SET_CA_CERTIFICATES -> validateNodesAndAuthorities(own);
+            case SET_NODE_ADDRESS, ADD_NODE, REMOVE_NODE, SET_CA_CERTIFICATES -> validateNodesAndAuthorities(own);
             case SET_PREFERRED_LEADERS ->
                 validatePreferredLeaders(change.getSetPreferredLeaders().getNodesList(), own);
             case PUT_OUTAGE -> {

@@ -1,15 +1,18 @@
 package io.bwbroker.node.config;
 
 import com.google.errorprone.annotations.Immutable;
+import io.bwbroker.raft.replica.Membership;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration file of one node, whose JSON names are the components in snake case.
  *
- * @param members every node of the domain, in the same order on each of them
+ * @param members the addresses of the nodes. Until the members change, it lists all of them, in the same order on each node.
+ * @param membership the members when the file was written; the node learns later changes from its peers
  * @param bindHost the address to listen on and to bind outgoing connections to; null means this member's host
  * @param dataDir holds the replicated state and nothing else
  * @param caFile the PEM certificates of the domain's own CA
@@ -22,6 +25,7 @@ public record NodeConfig(
         String domain,
         String node,
         @SuppressWarnings("Immutable") List<Member> members,
+        Membership membership,
         @Nullable String bindHost,
         Path dataDir,
         Path pidFile,
@@ -62,6 +66,7 @@ public record NodeConfig(
                 domain,
                 node,
                 members,
+                createFirstMembership(members),
                 bindHost,
                 dataDir,
                 pidFile,
@@ -72,12 +77,20 @@ public record NodeConfig(
                 Map.of());
     }
 
+    public static Membership createFirstMembership(List<Member> members) {
+        return Membership.ofVoters(0, members.stream().map(Member::id).toList());
+    }
+
     public int getLocalIndex() {
-        return members.stream().map(Member::id).toList().indexOf(node);
+        return membership.nodeIds().indexOf(node);
+    }
+
+    public Optional<Member> findMember(String nodeId) {
+        return members.stream().filter(member -> member.id().equals(nodeId)).findFirst();
     }
 
     public Member getLocalMember() {
-        return members.get(getLocalIndex());
+        return findMember(node).orElseThrow();
     }
 
     public Path resolveProgressFile() {

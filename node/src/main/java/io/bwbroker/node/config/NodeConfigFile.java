@@ -6,6 +6,7 @@ import io.bwbroker.node.config.NodeConfig.Member;
 import io.bwbroker.node.json.ConfigException;
 import io.bwbroker.node.json.Json;
 import io.bwbroker.node.json.JsonReader;
+import io.bwbroker.raft.replica.Membership;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -22,7 +23,7 @@ import java.util.regex.Pattern;
 
 /** Reads and writes {@link NodeConfig} as JSON. */
 public final class NodeConfigFile {
-    private static final int MAX_MEMBER_COUNT = 7;
+
     private static final Pattern ID_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]{0,127}");
     private static final Pattern PEER_PATTERN = Pattern.compile(ID_PATTERN + "/" + ID_PATTERN);
     private static final Pattern HOST_PATTERN = Pattern.compile("[A-Za-z0-9.:_-]{1,253}");
@@ -32,6 +33,7 @@ public final class NodeConfigFile {
             "domain",
             "node",
             "members",
+            "membership",
             "bind_host",
             "data_dir",
             "pid_file",
@@ -69,11 +71,16 @@ public final class NodeConfigFile {
         }
         root.rejectUnknownFields(FIELDS);
         JsonReader bindHost = root.getField("bind_host");
+        JsonReader membership = root.getField("membership");
+        List<Member> members = readMembers(root.getField("members"));
         NodeConfig config = new NodeConfig(
                 NodeConfig.FORMAT_VERSION,
                 readId(root.getField("domain")),
                 readId(root.getField("node")),
-                readMembers(root.getField("members")),
+                members,
+                membership.isPresent()
+                        ? MembershipJson.readMembership(membership)
+                        : NodeConfig.createFirstMembership(members),
                 bindHost.isPresent() ? readHost(bindHost) : null,
                 readPath(root.getField("data_dir"), directory),
                 readPath(root.getField("pid_file"), directory),
@@ -82,7 +89,7 @@ public final class NodeConfigFile {
                 readPath(root.getField("key_file"), directory),
                 readPath(root.getField("bootstrap_file"), directory),
                 readDelays(root.getField("emulated_delays_us")));
-        if (config.getLocalIndex() < 0) {
+        if (config.getLocalIndex() < 0 || config.findMember(config.node()).isEmpty()) {
             throw root.getField("node").createError("must be the id of a member, but is " + config.node());
         }
         return config;
@@ -90,8 +97,9 @@ public final class NodeConfigFile {
 
     private static List<Member> readMembers(JsonReader array) {
         List<JsonReader> elements = array.getElements();
-        if (elements.isEmpty() || elements.size() > MAX_MEMBER_COUNT) {
-            throw array.createError("must have 1 to " + MAX_MEMBER_COUNT + " elements, but has " + elements.size());
+        if (elements.isEmpty() || elements.size() > Membership.MAX_MEMBER_COUNT) {
+            throw array.createError(
+                    "must have 1 to " + Membership.MAX_MEMBER_COUNT + " elements, but has " + elements.size());
         }
         List<Member> members = new ArrayList<>();
         Set<String> ids = new HashSet<>();
@@ -131,7 +139,7 @@ public final class NodeConfigFile {
         return port;
     }
 
-    private static String readId(JsonReader field) {
+    static String readId(JsonReader field) {
         if (!ID_PATTERN.matcher(field.getString()).matches()) {
             throw field.createError("must match " + ID_PATTERN);
         }
@@ -171,6 +179,11 @@ public final class NodeConfigFile {
             generator.writeEndObject();
         }
         generator.writeEndArray();
+        if (config.membership().version() > 0) {
+            generator.writeObjectFieldStart("membership");
+            MembershipJson.writeFields(generator, config.membership());
+            generator.writeEndObject();
+        }
         if (config.bindHost() != null) {
             generator.writeStringField("bind_host", config.bindHost());
         }

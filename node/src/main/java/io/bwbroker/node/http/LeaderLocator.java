@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the leader's address. The domain's own descriptor overrides the node's configuration file. */
 public final class LeaderLocator {
-    private record Location(int index, DomainConfig config, Member member, AsciiString url) {}
+    private record Location(DomainConfig config, Member member, AsciiString url) {}
 
     private final NodeConfig nodeConfig;
     private final Replica replica;
@@ -58,16 +58,17 @@ public final class LeaderLocator {
             return null;
         }
         DomainConfig config = broker.getLocalView().getConfig();
-        if (cached == null || cached.index() != index || cached.config() != config) {
-            Member configured = nodeConfig.members().get(index);
+        String leaderId = replica.getMembership().getNodeId(index);
+        if (cached == null || !cached.member().id().equals(leaderId) || cached.config() != config) {
             Member member = config.getDirectory().getDomainsList().stream()
                     .filter(domain -> domain.getId().equals(nodeConfig.domain()))
                     .flatMap(domain -> domain.getNodesList().stream())
-                    .filter(address -> address.getId().equals(configured.id()))
+                    .filter(address -> address.getId().equals(leaderId))
                     .findFirst()
                     .map(ConfigDocuments::toMember)
-                    .orElse(configured);
-            cached = new Location(index, config, member, new AsciiString(member.getUrl()));
+                    .or(() -> nodeConfig.findMember(leaderId))
+                    .orElse(null);
+            cached = member == null ? null : new Location(config, member, new AsciiString(member.getUrl()));
         }
         return cached;
     }

@@ -5,6 +5,7 @@ import io.bwbroker.node.network.Transports;
 import io.bwbroker.node.security.PeerName;
 import io.bwbroker.proto.NodeAddress;
 import io.bwbroker.raft.replica.GroupTransport;
+import io.bwbroker.raft.replica.Membership;
 import io.bwbroker.raft.replica.NetworkProbe.SendCounters;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
@@ -22,30 +23,46 @@ final class GroupConnections implements GroupTransport {
     private static final Dialler.Schedule DIAL_SCHEDULE = new Dialler.Schedule(0, 0, 50, 100);
 
     private final NodeConfig config;
+    private final Connector connector;
     private final Map<Integer, PeerEndpoint> endpointsByIndex = new HashMap<>();
 
     /** The connections of the endpoints, for other threads. */
     private final Map<Integer, PeerConnection> connectionsByIndex = new ConcurrentHashMap<>();
 
+    private List<NodeAddress> directoryAddresses = List.of();
     private @Nullable Listener listener;
 
     GroupConnections(NodeConfig config, Connector connector) {
         this.config = config;
-        for (int index = 0; index < config.members().size(); index++) {
-            if (index != config.getLocalIndex()) {
-                PeerName name = new PeerName(
-                        config.domain(), config.members().get(index).id());
-                endpointsByIndex.put(index, new PeerEndpoint(connector, name, LIMITS, new MemberListener(index)));
+        this.connector = connector;
+        setMembership(config.membership());
+    }
+
+    @Override
+    public void setMembership(Membership membership) {
+        for (int index = 0; index < Membership.MAX_MEMBER_COUNT; index++) {
+            String nodeId = membership.getNodeId(index);
+            PeerEndpoint previous = endpointsByIndex.get(index);
+            if (previous != null && !previous.getName().equals(new PeerName(config.domain(), nodeId))) {
+                endpointsByIndex.remove(index);
+                connectionsByIndex.remove(index);
+                previous.close();
+            }
+            if (index != config.getLocalIndex() && !nodeId.equals(Membership.UNUSED) && !nodeId.equals(config.node())) {
+                endpointsByIndex.computeIfAbsent(
+                        index,
+                        key -> new PeerEndpoint(
+                                connector, new PeerName(config.domain(), nodeId), LIMITS, new MemberListener(key)));
             }
         }
-        setDirectoryAddresses(List.of());
+        setDirectoryAddresses(directoryAddresses);
     }
 
     /** Members connect only once there is a listener, so that it sees the start of every connection. */
     @Override
     public void setListener(Listener listener) {
         this.listener = listener;
-        endpointsByIndex.values().forEach(endpoint -> endpoint.setDialSchedule(DIAL_SCHEDULE));
+        setDirectoryAddresses(directoryAddresses);
     }
 
     @Override
@@ -110,16 +127,21 @@ final class GroupConnections implements GroupTransport {
 
     /** Either the file or the directory can be the outdated one after a move, so both addresses are dialled. */
     void setDirectoryAddresses(List<NodeAddress> nodes) {
-        endpointsByIndex.forEach((index, endpoint) -> {
-            NodeConfig.Member member = config.members().get(index);
+        directoryAddresses = nodes;
+        endpointsByIndex.values().forEach(endpoint -> {
+            String nodeId = endpoint.getName().node();
             List<InetSocketAddress> addresses = new ArrayList<>();
-            addresses.add(InetSocketAddress.createUnresolved(member.host(), member.peerPort()));
+            config.findMember(nodeId)
+                    .ifPresent(member ->
+                            addresses.add(InetSocketAddress.createUnresolved(member.host(), member.peerPort())));
             for (NodeAddress node : nodes) {
-                if (node.getId().equals(member.id())) {
+                if (node.getId().equals(nodeId)) {
                     addresses.add(InetSocketAddress.createUnresolved(node.getHost(), node.getPeerPort()));
                 }
             }
+            // A member without a known address is only accepted.
             endpoint.setAddresses(addresses);
+            endpoint.setDialSchedule(listener == null || addresses.isEmpty() ? null : DIAL_SCHEDULE);
             endpoint.closeIfUntrusted();
         });
     }
@@ -145,8 +167,19 @@ final class GroupConnections implements GroupTransport {
             this.memberIndex = memberIndex;
         }
 
+        /** Returns false once the node has left the group. */
+        @SuppressWarnings("ReferenceEquality")
+        private boolean isCurrent() {
+            PeerEndpoint endpoint = endpointsByIndex.get(memberIndex);
+            return endpoint != null && endpoint.getListener() == this;
+        }
+
         @Override
         public void onConnected(PeerConnection connection) {
+            if (!isCurrent()) {
+                connection.close();
+                return;
+            }
             connectionsByIndex.put(memberIndex, connection);
             if (listener != null) {
                 listener.onConnected(memberIndex);
@@ -155,15 +188,15 @@ final class GroupConnections implements GroupTransport {
 
         @Override
         public void onDisconnected(PeerConnection connection) {
-            connectionsByIndex.remove(memberIndex);
-            if (listener != null) {
+            connectionsByIndex.remove(memberIndex, connection);
+            if (listener != null && isCurrent()) {
                 listener.onDisconnected(memberIndex);
             }
         }
 
         @Override
         public void onPartialFrame() {
-            if (listener != null) {
+            if (listener != null && isCurrent()) {
                 listener.onPartialMessage(memberIndex);
             }
         }
@@ -173,7 +206,7 @@ final class GroupConnections implements GroupTransport {
             if (type != FrameType.GROUP_MESSAGE) {
                 throw new ProtocolException(type + " frame on a connection between members");
             }
-            if (listener != null) {
+            if (listener != null && isCurrent()) {
                 listener.onMessage(memberIndex, ByteBuffer.wrap(payload));
             }
         }

@@ -69,7 +69,7 @@ final class PeerEndpoint {
         return connection;
     }
 
-    /** {@code addresses} has at least one element, and is set before the first schedule. */
+    /** {@code addresses} has at least one element while there is a schedule. */
     void setAddresses(List<InetSocketAddress> addresses) {
         dialler.setAddresses(addresses);
     }

@@ -84,7 +84,7 @@ public final class ApiServer implements AutoCloseable {
         new NodeRoutes(config, replica, stateLoop, worker).addTo(routes);
         new MetricsRoutes(scraper, broker, store, contexts, worker).addTo(routes);
         new ListingRoutes(domain, broker, neighbours, listings).addTo(routes);
-        new ConfigRoutes(domain, broker, worker).addTo(routes);
+        new ConfigRoutes(domain, broker, replica, worker).addTo(routes);
         new ReconciliationRoutes(localDomain, worker, listings).addTo(routes);
         new RecoveryRoutes(broker).addTo(routes);
         new WitnessRoutes(broker).addTo(routes);

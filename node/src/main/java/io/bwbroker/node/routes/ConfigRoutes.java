@@ -10,6 +10,7 @@ import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.config.ConfigValidator;
 import io.bwbroker.core.config.DescriptorSerials;
 import io.bwbroker.core.model.names.Tokens;
+import io.bwbroker.node.config.MembershipJson;
 import io.bwbroker.node.documents.ConfigDocuments;
 import io.bwbroker.node.documents.ConfigRequests;
 import io.bwbroker.node.http.ApiCall;
@@ -32,6 +33,7 @@ import io.bwbroker.proto.NodeAddress;
 import io.bwbroker.proto.PreferredLeaders;
 import io.bwbroker.proto.SiteCustomers;
 import io.bwbroker.proto.Terms;
+import io.bwbroker.raft.replica.Replica;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
 import java.time.Instant;
@@ -51,10 +53,12 @@ public final class ConfigRoutes {
 
     private final String domain;
     private final BrokerService broker;
+    private final Replica replica;
     private final Executor worker;
     private CompletableFuture<Boolean> lastEditAnswered = CompletableFuture.completedFuture(true);
 
-    public ConfigRoutes(String domain, BrokerService broker, Executor worker) {
+    public ConfigRoutes(String domain, BrokerService broker, Replica replica, Executor worker) {
+        this.replica = replica;
         this.domain = domain;
         this.broker = broker;
         this.worker = worker;
@@ -78,6 +82,9 @@ public final class ConfigRoutes {
         routes.add(createEditRoute("PUT", "descriptors/{domain}", ConfigRoutes::putDescriptor)
                 .withMaxBodyBytes(Limits.MAX_CONFIG_BYTES));
         routes.add(createEditRoute("PUT", "nodes/{id}", ConfigRoutes::setNodeAddress));
+        routes.add(createRoute("GET", "members", this::sendMembership));
+        routes.add(createEditRoute("PUT", "members/{id}", ConfigRoutes::addNode));
+        routes.add(createRoute("DELETE", "members/{id}", this::removeNode).withoutRepetition());
         routes.add(createEditRoute("PUT", "ca-certificates", ConfigRoutes::setCaCertificates));
         routes.add(createRoute("GET", "preferred-leaders", ConfigRoutes::sendPreferredLeaders));
         routes.add(createEditRoute("PUT", "preferred-leaders", ConfigRoutes::setPreferredLeaders));
@@ -230,6 +237,30 @@ public final class ConfigRoutes {
     private static Edit setNodeAddress(ApiCall call) {
         NodeAddress address = ConfigRequests.parseAddress(call.getParameter(), call.getBody());
         return new Edit(ConfigChange.newBuilder().setSetNodeAddress(address), describeMessage(address));
+    }
+
+    private void sendMembership(ApiCall call) {
+        call.read(
+                _ -> replica.getMembership(),
+                membership ->
+                        call.respond(Response.createJson(200, json -> MembershipJson.writeFields(json, membership))));
+    }
+
+    private static Edit addNode(ApiCall call) {
+        NodeAddress address = ConfigRequests.parseAddress(call.getParameter(), call.getBody());
+        return new Edit(ConfigChange.newBuilder().setAddNode(address), describeMessage(address));
+    }
+
+    private void removeNode(ApiCall call) {
+        String nodeId = call.getParameter();
+        if (replica.canRemoveMember(nodeId)) {
+            enqueueEdit(call, new Edit(ConfigChange.newBuilder().setRemoveNode(nodeId), describeRemoval(nodeId)));
+        } else {
+            call.respond(Response.createProblem(
+                    409,
+                    "id",
+                    "without node " + nodeId + ", no majority of the voters would be connected and up to date"));
+        }
     }
 
     private static Edit setCaCertificates(ApiCall call) {

@@ -7,7 +7,6 @@ import static io.bwbroker.node.http.Route.Access.PUBLIC;
 import com.google.common.io.Resources;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.node.config.NodeConfig;
-import io.bwbroker.node.config.NodeConfig.Member;
 import io.bwbroker.node.config.ProductVersion;
 import io.bwbroker.node.documents.ConfigDocuments;
 import io.bwbroker.node.http.ApiCall;
@@ -86,8 +85,9 @@ public final class NodeRoutes {
                 : JsonReader.parseBody(call.getBody(), List.of("target"))
                         .getField("target")
                         .getStringOrDefault("");
-        List<String> nodeIds = config.members().stream().map(Member::id).toList();
-        int targetIndex = nodeIds.indexOf(target);
+        List<String> nodeIds = replica.getMembership().listVoterIds();
+        int targetIndex =
+                nodeIds.contains(target) ? replica.getMembership().nodeIds().indexOf(target) : -1;
         if (targetIndex < 0 && !target.isEmpty()) {
             throw new InvalidInputException("target", "must be one of " + String.join(", ", nodeIds));
         }
@@ -113,9 +113,7 @@ public final class NodeRoutes {
             json.writeStringField("role", status.role().name().toLowerCase(Locale.ROOT));
             json.writeStringField(
                     "leader",
-                    status.leaderIndex() < 0
-                            ? null
-                            : config.members().get(status.leaderIndex()).id());
+                    status.leaderIndex() < 0 ? null : replica.getMembership().getNodeId(status.leaderIndex()));
             json.writeBooleanField("ready", status.ready());
             json.writeNumberField("term", status.term());
             json.writeStringField("version", ProductVersion.NUMBER);

@@ -203,6 +203,25 @@ class OperatorApiTest extends ThreadingFixture {
     }
 
     @Test
+    void publishesAndWithdrawsMembers() {
+        String path = "/v1/domain/members";
+        String address = "{\"host\": \"localhost\", \"api_port\": %d, \"peer_port\": 14011}";
+        assertThat(operator.get(path).expectJson(200).get("nodes")).hasSize(domain.nodes.size());
+        operator.send("PUT", path + "/new", address.formatted(0)).expectInvalid("api_port");
+        operator.send("PUT", path + "/new", address.formatted(14010)).expectJson(200);
+        operator.send("PUT", path + "/new", address.formatted(14010)).expectJson(200);
+        operator.send("PUT", path + "/new", address.formatted(14012)).expectJson(409);
+        operator.send("PUT", "/v1/domain/preferred-leaders", "{\"nodes\": [\"new\"]}")
+                .expectJson(200);
+
+        operator.send("DELETE", path + "/d01-n1", "").expectJson(409);
+        operator.send("DELETE", path + "/new", "").expectJson(200);
+        operator.send("DELETE", path + "/new", "").expectJson(404);
+        assertThat(operator.get("/v1/domain/preferred-leaders").expectJson(200).get("nodes"))
+                .isEmpty();
+    }
+
+    @Test
     void prefersPublishedAddressOfLeader() {
         int port = domain.nodes.getFirst().config.getLocalMember().apiPort();
         String address = "{\"host\": \"localhost\", \"api_port\": %d, \"peer_port\": 14011}";

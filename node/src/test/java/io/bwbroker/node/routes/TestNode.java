@@ -8,6 +8,7 @@ import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.peer.Neighbours;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Signal;
+import io.bwbroker.raft.replica.Membership;
 import io.bwbroker.raft.replica.Replica;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,6 +90,18 @@ final class TestNode extends SimulatedEnvironment implements Replica, Neighbours
     @Override
     public void transferLeadership(int targetIndex) {
         transferTargets.add(targetIndex);
+    }
+
+    @Override
+    public Membership getMembership() {
+        return config.membership();
+    }
+
+    /** Only the member that counts as disconnected can be spared. */
+    @Override
+    public boolean canRemoveMember(String nodeId) {
+        int index = getMembership().nodeIds().indexOf(nodeId);
+        return index < 0 || !canLead(index);
     }
 
     /** The third member counts as disconnected. */

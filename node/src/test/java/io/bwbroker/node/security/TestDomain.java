@@ -66,6 +66,7 @@ public record TestDomain(Path directory, String id, CertificateAuthority authori
                 id,
                 members.get(index).id(),
                 members,
+                NodeConfig.createFirstMembership(members),
                 null,
                 nodeDirectory.resolve("data"),
                 nodeDirectory.resolve("pid"),

@@ -18,7 +18,6 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.raft.Endpoints;
 import org.apache.kafka.raft.ProspectiveState;
-import org.apache.kafka.raft.QuorumState;
 import org.apache.kafka.raft.RaftRequest;
 import org.apache.kafka.raft.RaftUtil;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +45,6 @@ final class ElectionCoordinator {
     private final ReplicaClock clock;
     private final DurableRaftLog log;
     private final RaftEngine engine;
-    private final QuorumState quorum;
     private final MemberLinks links;
     private final LostDiskGuard guard;
     private final LeadershipTransfer transfer;
@@ -89,23 +87,22 @@ final class ElectionCoordinator {
         this.clock = clock;
         this.log = log;
         this.engine = engine;
-        this.quorum = engine.getQuorum();
         this.links = links;
         this.guard = guard;
         this.transfer = transfer;
         this.stateUsable = stateUsable;
         this.firstLiveTerm = firstLiveTerm;
-        restartedAsLeader = quorum.isResigned();
+        restartedAsLeader = engine.getQuorum().isResigned();
     }
 
     boolean isElectable() {
-        return !guard.isExcluded() && stateUsable.getAsBoolean();
+        return environment.members().isLocalVoter() && !guard.isExcluded() && stateUsable.getAsBoolean();
     }
 
     /** Returns the factor by which the election timeout must grow to outlast the round trip to every member. */
     double computeTimeoutFactor() {
         long roundTripMs = 0;
-        for (int index = 0; index < environment.memberCount(); index++) {
+        for (int index = 0; index < environment.members().getIndexCount(); index++) {
             if (links.isConnected(index)) {
                 roundTripMs = Math.max(
                         roundTripMs,
@@ -116,13 +113,17 @@ final class ElectionCoordinator {
     }
 
     void handleHeader(int senderIndex, MessageHeader header) {
-        if (!contactedMembers.get(senderIndex)) {
+        if (!contactedMembers.get(senderIndex) && environment.members().isVoter(senderIndex)) {
             contactedMembers.set(senderIndex);
-            boolean allContacted = contactedMembers.cardinality() == environment.memberCount() - 1;
+            boolean allContacted = environment
+                    .members()
+                    .getMembership()
+                    .streamVoterIndexes()
+                    .allMatch(index -> index == environment.localIndex() || contactedMembers.get(index));
             contactDeadlineMs = allContacted ? 0 : Math.min(contactDeadlineMs, clock.milliseconds() + CONTACT_WAIT_MS);
             bestLogDeadlineMs = Math.min(bestLogDeadlineMs, clock.milliseconds() + BEST_LOG_WAIT_MS);
         }
-        if (header.leading() && header.term() == quorum.epoch()) {
+        if (header.leading() && header.term() == engine.getQuorum().epoch()) {
             trackState();
             leaderAlive = true;
             bestLogDeadlineMs = 0;
@@ -132,7 +133,7 @@ final class ElectionCoordinator {
 
     void handleDisconnect(int memberIndex) {
         heldPreVotes.remove(memberIndex);
-        if (memberIndex == quorum.leaderIdOrSentinel()) {
+        if (memberIndex == engine.getQuorum().leaderIdOrSentinel()) {
             leaderAlive = false;
         }
         if (engine.getFollowedIndex() == memberIndex) {
@@ -146,9 +147,10 @@ final class ElectionCoordinator {
         if (senderDiskLost && (guard.excludesResyncingMembers() || guard.isResyncing())) {
             refuseVoteRequest(senderIndex, request);
         } else if (isPreVote(request.data())
-                && quorum.isFollower()
+                && engine.getQuorum().isFollower()
                 && leaderAlive
-                && getPartition(request.data()).replicaEpoch() == quorum.epoch()) {
+                && getPartition(request.data()).replicaEpoch()
+                        == engine.getQuorum().epoch()) {
             // The sender may have noticed the leader's failure first, and a rejection would cost it an election
             // timeout.
             heldPreVotes.put(senderIndex, request);
@@ -159,7 +161,7 @@ final class ElectionCoordinator {
 
     /** Returns whether a vote response may reach the library. */
     boolean acceptsVoteResponse() {
-        return isElectable() && !(quorum.isProspective() && clock.milliseconds() < yieldDeadlineMs);
+        return isElectable() && !(engine.getQuorum().isProspective() && clock.milliseconds() < yieldDeadlineMs);
     }
 
     /** Sends, delays or fails an outgoing vote request. */
@@ -177,17 +179,17 @@ final class ElectionCoordinator {
             resumeLeadership();
         }
         trackState();
-        if (!quorum.isFollower()) {
+        if (!engine.getQuorum().isFollower()) {
             answerHeldPreVotes();
         }
-        if (quorum.isLeader() && !isElectable()) {
+        if (engine.getQuorum().isLeader() && !isElectable()) {
             engine.resignLeadership();
         }
-        if (!quorum.isProspective()) {
+        if (!engine.getQuorum().isProspective()) {
             unsentPreVotes.clear();
             return ReplicaClock.NO_DEADLINE_MS;
         }
-        if (leaderAlive && quorum.hasLeader()) {
+        if (leaderAlive && engine.getQuorum().hasLeader()) {
             rejectOwnPreVotes();
         }
         if (unsentPreVotes.isEmpty()) {
@@ -211,23 +213,24 @@ final class ElectionCoordinator {
 
     /** After a restart of the whole group the former leader usually has the best log, which the others wait for. */
     private void resumeLeadership() {
-        restartedAsLeader = quorum.isResigned();
+        restartedAsLeader = engine.getQuorum().isResigned();
         if (restartedAsLeader
                 && getElectablePeers()
                                 .filter(this::isWorseCandidateInCurrentTerm)
                                 .count()
-                        == environment.memberCount() - 1) {
+                        == environment.members().getVoterCount() - 1) {
             engine.restartElection();
         }
     }
 
     private boolean isWorseCandidateInCurrentTerm(int memberIndex) {
         MessageHeader header = links.getLastHeader(memberIndex);
-        return header != null && header.term() == quorum.epoch() && !isBetterCandidate(memberIndex);
+        return header != null && header.term() == engine.getQuorum().epoch() && !isBetterCandidate(memberIndex);
     }
 
     private void trackState() {
-        ProspectiveState current = quorum.isProspective() ? quorum.prospectiveStateOrThrow() : null;
+        ProspectiveState current =
+                engine.getQuorum().isProspective() ? engine.getQuorum().prospectiveStateOrThrow() : null;
         if (current == prospective) {
             return;
         }
@@ -238,7 +241,10 @@ final class ElectionCoordinator {
             preVoteSent = false;
             leaderAlive = false;
             links.broadcastHeartbeat();
-        } else if (previous != null && quorum.isFollower() && quorum.epoch() == previous.epoch() && !leaderAlive) {
+        } else if (previous != null
+                && engine.getQuorum().isFollower()
+                && engine.getQuorum().epoch() == previous.epoch()
+                && !leaderAlive) {
             engine.setFetchTimeout(RaftClientFactory.RETRY_BACKOFF_MS);
         }
     }
@@ -246,7 +252,7 @@ final class ElectionCoordinator {
     /** Ends a needless pre-vote, during which this member would not fetch. */
     private void rejectOwnPreVotes() {
         unsentPreVotes.clear();
-        for (int index = 0; index < environment.memberCount(); index++) {
+        for (int index = 0; index < environment.members().getIndexCount(); index++) {
             RaftRequest.Outbound request = engine.getChannel().getPendingRequest(index);
             if (request != null && isPreVote(request.data())) {
                 VoteResponseData rejection = RaftUtil.singletonVoteResponse(
@@ -255,8 +261,8 @@ final class ElectionCoordinator {
                         Errors.NONE,
                         log.topicPartition(),
                         Errors.NONE,
-                        quorum.epoch(),
-                        quorum.leaderIdOrSentinel(),
+                        engine.getQuorum().epoch(),
+                        engine.getQuorum().leaderIdOrSentinel(),
                         /* voteGranted= */ false,
                         Endpoints.empty());
                 engine.getChannel().completeRequest(index, request.correlationId(), rejection);
@@ -320,7 +326,7 @@ final class ElectionCoordinator {
     }
 
     private IntStream getElectablePeers() {
-        return IntStream.range(0, environment.memberCount()).filter(index -> {
+        return IntStream.range(0, environment.members().getIndexCount()).filter(index -> {
             MessageHeader header = links.getLastHeader(index);
             return header != null && header.electable();
         });
@@ -328,7 +334,7 @@ final class ElectionCoordinator {
 
     private long countBetterCandidates() {
         return getElectablePeers()
-                .filter(index -> index != quorum.leaderIdOrSentinel() && isBetterCandidate(index))
+                .filter(index -> index != engine.getQuorum().leaderIdOrSentinel() && isBetterCandidate(index))
                 .count();
     }
 

@@ -3,10 +3,9 @@ package io.bwbroker.raft.replica;
 import io.bwbroker.raft.log.DurableRaftLog;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.kafka.raft.ElectionState;
 import org.apache.kafka.raft.QuorumStateStore;
 import org.apache.kafka.raft.ReplicaKey;
@@ -20,12 +19,12 @@ final class ElectionStore implements QuorumStateStore {
     private static final String METADATA_NAME = "election";
     private static final int NONE = -1;
 
-    private record Election(int term, int leaderIndex, int votedIndex) {}
+    private record Election(int term, int leaderIndex, int votedIndex, int membershipVersion) {}
 
     private final VersionedMetadata metadata;
     private final DurableRaftLog log;
     private final int localIndex;
-    private final Set<Integer> voters;
+    private final GroupMembers members;
     private Election election;
     private long termStartOffset;
 
@@ -33,9 +32,11 @@ final class ElectionStore implements QuorumStateStore {
         this.metadata = metadata;
         this.log = log;
         localIndex = environment.localIndex();
-        voters = IntStream.range(0, environment.memberCount()).boxed().collect(Collectors.toSet());
+        members = environment.members();
         ByteBuffer input = metadata.readValue(METADATA_NAME);
-        election = input == null ? new Election(0, NONE, NONE) : new Election(input.getInt(), input.get(), input.get());
+        election = input == null
+                ? new Election(0, NONE, NONE, 0)
+                : new Election(input.getInt(), input.get(), input.get(), input.hasRemaining() ? input.getInt() : 0);
         syncLog();
     }
 
@@ -52,6 +53,12 @@ final class ElectionStore implements QuorumStateStore {
 
     @Override
     public Optional<ElectionState> readElectionState() {
+        Set<Integer> voters = new HashSet<>(members.listLibraryVoters());
+        // No leader or vote outlasts its membership, whose indexes may name other nodes now.
+        if (election.membershipVersion != members.getMembership().version()) {
+            return Optional.of(
+                    ElectionState.withUnknownLeader(Math.max(election.term, log.lastFetchedEpoch()) + 1, voters));
+        }
         // The library restarts a member that voted for itself as a candidate, and throws when it then asks for votes
         // with a log of that same term. A member that knows the leader grants no vote, so it needs no record of one.
         boolean lostElection = election.votedIndex == localIndex
@@ -74,11 +81,14 @@ final class ElectionStore implements QuorumStateStore {
     public void writeElectionState(ElectionState state, KRaftVersion version) {
         // A former leader must not vote or fetch with a log end that a power loss could still remove.
         syncLog();
-        log.setBackgroundFlush(state.isLeader(localIndex));
+        // An only voter commits before its sync has finished, and its learner would apply that entry.
+        log.setBackgroundFlush(
+                state.isLeader(localIndex) && (members.getVoterCount() > 1 || members.getMemberCount() == 1));
         Election next = new Election(
                 state.epoch(),
                 state.leaderIdOrSentinel(),
-                state.hasVoted() ? state.votedKey().id() : NONE);
+                state.hasVoted() ? state.votedKey().id() : NONE,
+                members.getMembership().version());
         if (!next.equals(election)) {
             writeElection(metadata, next);
             election = next;
@@ -87,7 +97,7 @@ final class ElectionStore implements QuorumStateStore {
 
     /** Starts a restored member in {@code term}, without a vote or a leader. */
     static void initializeTerm(VersionedMetadata metadata, int term) {
-        writeElection(metadata, new Election(term, NONE, NONE));
+        writeElection(metadata, new Election(term, NONE, NONE, 0));
     }
 
     private static void writeElection(VersionedMetadata metadata, Election election) {
@@ -95,7 +105,8 @@ final class ElectionStore implements QuorumStateStore {
                 METADATA_NAME,
                 output -> output.putInt(election.term)
                         .put((byte) election.leaderIndex)
-                        .put((byte) election.votedIndex));
+                        .put((byte) election.votedIndex)
+                        .putInt(election.membershipVersion));
     }
 
     private void syncLog() {

@@ -4,6 +4,7 @@ import io.bwbroker.core.api.StateMachine;
 import io.bwbroker.raft.log.DurableRaftLog;
 import io.bwbroker.raft.storage.LogPosition;
 import io.bwbroker.raft.storage.ReplicaStore;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ final class EntryApplier {
     private final ReplicaStore store;
     private final Runnable restorer;
     private final Consumer<byte[]> entryConsumer;
+    private final Consumer<Membership> membershipConsumer;
     private LogPosition position = LogPosition.START;
     /** A committed position that the library may not know of. */
     private LogPosition recordedCommit = LogPosition.START;
@@ -34,11 +36,16 @@ final class EntryApplier {
     private long appliedBytes;
     private int proposedBytes;
 
-    EntryApplier(ReplicaStorage storage, StateMachine stateMachine) {
-        this(storage, stateMachine::restore, stateMachine::applyEntry);
+    EntryApplier(ReplicaStorage storage, StateMachine stateMachine, GroupMembers members) {
+        this(storage, stateMachine::restore, stateMachine::applyEntry, members::offerMembership);
     }
 
-    EntryApplier(ReplicaStorage storage, Runnable restorer, Consumer<byte[]> entryConsumer) {
+    EntryApplier(
+            ReplicaStorage storage,
+            Runnable restorer,
+            Consumer<byte[]> entryConsumer,
+            Consumer<Membership> membershipConsumer) {
+        this.membershipConsumer = membershipConsumer;
         this.log = storage.log();
         this.store = storage.store();
         this.restorer = restorer;
@@ -126,10 +133,14 @@ final class EntryApplier {
             int entryBytes = 0;
             if (!batch.isControlBatch()) {
                 for (Record record : batch) {
-                    byte[] entry = EntrySerde.decodeEntry(record.value());
+                    ByteBuffer value = record.value();
+                    byte[] entry = EntrySerde.decodeEntry(value);
                     if (entry != EntrySerde.BARRIER) {
                         entryConsumer.accept(entry);
                         entryBytes += entry.length;
+                    } else if (value.hasRemaining()) {
+                        // It is on the disk before the store's position passes it, so no restart skips it.
+                        membershipConsumer.accept(Membership.readFrom(value));
                     }
                 }
             }

@@ -9,7 +9,7 @@ import org.apache.kafka.common.protocol.Writable;
 import org.apache.kafka.server.common.serialization.RecordSerde;
 
 /**
- * The value of a library record: a type byte, followed by the state machine's entry unless it is a barrier. A large entry is
+ * The value of a library record: a type byte, followed by the state machine's entry unless it is a barrier, which may carry a {@link Membership}. A large entry is
  * compressed, which halves the bytes that a busy domain sends and syncs (journal/decisions/rate-collapse.md). Not thread-safe.
  */
 final class EntrySerde implements RecordSerde<byte[]> {
@@ -26,7 +26,16 @@ final class EntrySerde implements RecordSerde<byte[]> {
 
     private final Lz4Compressor compressor = new Lz4Compressor();
 
-    /** Returns the entry in {@code value}, which has an accessible array, or {@link #BARRIER}. */
+    /** Is recognized by identity, like {@link #BARRIER}. */
+    private byte[] membershipBarrier = BARRIER;
+
+    /** Returns the record to append for {@code membership}. */
+    byte[] createBarrier(Membership membership) {
+        membershipBarrier = membership.encode();
+        return membershipBarrier;
+    }
+
+    /** Returns the entry in {@code value}, which has an accessible array, or {@link #BARRIER}. The membership of a barrier remains in {@code value}. */
     static byte[] decodeEntry(ByteBuffer value) {
         byte type = value.get();
         return switch (type) {
@@ -67,7 +76,10 @@ final class EntrySerde implements RecordSerde<byte[]> {
     @SuppressWarnings("ReferenceEquality")
     public void write(byte[] entry, ObjectSerializationCache cache, Writable output) {
         byte[] body = getBody(entry, cache);
-        output.writeByte(entry == BARRIER ? BARRIER_TYPE : body == entry ? ENTRY_TYPE : COMPRESSED_ENTRY_TYPE);
+        output.writeByte(
+                entry == BARRIER || entry == membershipBarrier
+                        ? BARRIER_TYPE
+                        : body == entry ? ENTRY_TYPE : COMPRESSED_ENTRY_TYPE);
         output.writeByteArray(body);
     }
 

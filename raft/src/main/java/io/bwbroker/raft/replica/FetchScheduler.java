@@ -87,7 +87,7 @@ final class FetchScheduler {
     private final EntryApplier applier;
     private final TermHistory termHistory;
     private final UplinkMonitor uplinkMonitor;
-    private final int eagerCount;
+    private final GroupMembers members;
     private final Follower[] followers;
     /** False only if no follower has a fetch. */
     private boolean mayHoldFetch;
@@ -118,8 +118,8 @@ final class FetchScheduler {
         this.engine = engine;
         this.links = links;
         this.applier = applier;
-        eagerCount = environment.getMajorityCount() - 1;
-        followers = new Follower[environment.memberCount()];
+        members = environment.members();
+        followers = new Follower[Membership.MAX_MEMBER_COUNT];
         Arrays.setAll(followers, Follower::new);
     }
 
@@ -164,6 +164,17 @@ final class FetchScheduler {
         return stallCount;
     }
 
+    /** Returns the end of the member's log if that is in this leader's term, or else 0. */
+    long getMatchOffset(int memberIndex) {
+        resetIfTermChanged();
+        return followers[memberIndex].matchOffset;
+    }
+
+    /** Returns whether the member has all that the log held at the last response to it. */
+    boolean hasCaughtUp(int memberIndex) {
+        return getMatchOffset(memberIndex) >= Math.max(1, followers[memberIndex].logEndAtLastResponse);
+    }
+
     void handleDisconnect(int memberIndex) {
         followers[memberIndex] = new Follower(memberIndex);
     }
@@ -178,7 +189,7 @@ final class FetchScheduler {
         for (Follower follower : followers) {
             acknowledgementCount += isAheadOfHighWatermark(follower) ? 1 : 0;
         }
-        if (acknowledgementCount < eagerCount) {
+        if (acknowledgementCount < members.getMajorityCount() - 1) {
             return;
         }
         for (Follower follower : followers) {
@@ -338,7 +349,7 @@ final class FetchScheduler {
 
     /** Fills the eager set and replaces members that delay a commit. Returns the delay until the next replacement. */
     private long selectEagerFollowers() {
-        int missingCount = eagerCount;
+        int missingCount = members.getMajorityCount() - 1;
         for (Follower follower : followers) {
             missingCount -= follower.eager ? 1 : 0;
         }

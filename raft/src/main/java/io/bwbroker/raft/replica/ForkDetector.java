@@ -18,14 +18,14 @@ final class ForkDetector {
     private final DurableRaftLog log;
     private final EntryApplier applier;
     private final TermHistory termHistory;
-    private final int maxConflictCount;
+    private final GroupMembers members;
     private final Map<Integer, CommitReport> conflictingReports = new TreeMap<>();
 
     ForkDetector(ReplicaEnvironment environment, DurableRaftLog log, EntryApplier applier, TermHistory termHistory) {
         this.log = log;
         this.applier = applier;
         this.termHistory = termHistory;
-        maxConflictCount = environment.memberCount() - environment.getMajorityCount();
+        members = environment.members();
     }
 
     CommitReport createReport() {
@@ -47,8 +47,10 @@ final class ForkDetector {
         if (conflictingReports.isEmpty()) {
             return false;
         }
-        conflictingReports.values().removeIf(report -> !conflictsWithLog(report));
-        return conflictingReports.size() > maxConflictCount;
+        conflictingReports
+                .entrySet()
+                .removeIf(entry -> !members.isVoter(entry.getKey()) || !conflictsWithLog(entry.getValue()));
+        return conflictingReports.size() > members.getVoterCount() - members.getMajorityCount();
     }
 
     private boolean conflictsWithLog(CommitReport report) {

@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 
 /**
  * Authenticated connections between the nodes of one domain, which the transport opens and reopens by itself. A member
- * is named by its index in the configuration. Within a connection, messages arrive in order and without gaps. All
+ * is named by its index in the {@link Membership}. Within a connection, messages arrive in order and without gaps. All
  * other methods than {@link #sendConcurrently}, and all callbacks, run on the state thread, and no method calls the listener.
  */
 public interface GroupTransport {
@@ -24,6 +24,9 @@ public interface GroupTransport {
     }
 
     void setListener(Listener listener);
+
+    /** Connects to the nodes of {@code membership} from now on. It closes the connection at each index whose node changes, without a report. */
+    void setMembership(Membership membership);
 
     /** Writes {@code message} to the socket at once, or drops it if the member is not connected. The caller must not modify it afterwards. */
     void send(int memberIndex, ByteBuffer message);

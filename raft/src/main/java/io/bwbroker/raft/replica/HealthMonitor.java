@@ -6,7 +6,6 @@ import io.bwbroker.raft.replica.GroupMessage.HealthReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.apache.kafka.raft.QuorumState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,7 +72,6 @@ final class HealthMonitor {
     }
 
     private final NetworkProbe probe;
-    private final QuorumState quorum;
     private final ReplicaClock clock;
     private final DurableRaftLog log;
     private final MemberLinks links;
@@ -82,6 +80,7 @@ final class HealthMonitor {
     private final LossCounters lossCounters;
     private final LeaderPreference preference;
     private final RaftEngine engine;
+    private final GroupMembers members;
     private final Follower[] followers;
     /** The term that the following fields describe. */
     private int term = -1;
@@ -106,7 +105,6 @@ final class HealthMonitor {
             LeaderPreference preference) {
         this.engine = engine;
         this.preference = preference;
-        this.quorum = engine.getQuorum();
         this.probe = environment.networkProbe();
         this.clock = clock;
         this.log = log;
@@ -115,18 +113,19 @@ final class HealthMonitor {
         this.fetches = fetches;
         this.lossCounters = lossCounters;
         lossMeter = new LossMeter(environment, clock, links, lossCounters, LOSS_WINDOW_MESSAGE_COUNT);
-        followers = new Follower[environment.memberCount()];
+        members = environment.members();
+        followers = new Follower[Membership.MAX_MEMBER_COUNT];
         Arrays.setAll(followers, _ -> new Follower());
     }
 
     /** Returns the delay until more work is due. A healthy leader checks only when something else wakes it. */
     long poll() {
-        if (!quorum.isLeader() || followers.length == 1) {
+        if (!engine.getQuorum().isLeader() || members.getVoterCount() == 1) {
             return ReplicaClock.NO_DEADLINE_MS;
         }
         long nowMs = clock.getElapsedMs();
-        if (term != quorum.epoch()) {
-            term = quorum.epoch();
+        if (term != engine.getQuorum().epoch()) {
+            term = engine.getQuorum().epoch();
             health = Health.GOOD;
             askingFollowers = false;
             lossMeter.reset();
@@ -160,7 +159,7 @@ final class HealthMonitor {
     }
 
     void handleReport(int senderIndex, MessageHeader header, HealthReport report) {
-        if (!quorum.isLeader() || term != quorum.epoch()) {
+        if (!engine.getQuorum().isLeader() || term != engine.getQuorum().epoch()) {
             return;
         }
         Follower follower = followers[senderIndex];

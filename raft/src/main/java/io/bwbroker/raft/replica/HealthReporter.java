@@ -6,7 +6,6 @@ import io.bwbroker.raft.replica.GroupMessage.HealthReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
-import org.apache.kafka.raft.QuorumState;
 
 /** The follower's side of {@link HealthMonitor}. It measures only what its leader asks for, and only while it asks. */
 final class HealthReporter {
@@ -18,7 +17,7 @@ final class HealthReporter {
     private final ReplicaEnvironment environment;
     private final ReplicaClock clock;
     private final DurableRaftLog log;
-    private final QuorumState quorum;
+    private final RaftEngine engine;
     private final MemberLinks links;
     private final LossCounters lossCounters;
     private final LossMeter lossMeter;
@@ -36,7 +35,7 @@ final class HealthReporter {
             ReplicaEnvironment environment,
             ReplicaClock clock,
             DurableRaftLog log,
-            QuorumState quorum,
+            RaftEngine engine,
             MemberLinks links,
             LossCounters lossCounters,
             UplinkMonitor uplinkMonitor,
@@ -45,7 +44,7 @@ final class HealthReporter {
         this.environment = environment;
         this.clock = clock;
         this.log = log;
-        this.quorum = quorum;
+        this.engine = engine;
         this.links = links;
         this.lossCounters = lossCounters;
         this.uplinkMonitor = uplinkMonitor;
@@ -53,7 +52,7 @@ final class HealthReporter {
     }
 
     void handleRequest(int senderIndex, HealthRequest request) {
-        if (senderIndex != quorum.leaderIdOrSentinel()) {
+        if (senderIndex != engine.getQuorum().leaderIdOrSentinel()) {
             return;
         }
         if (leaderIndex != senderIndex) {
@@ -91,7 +90,7 @@ final class HealthReporter {
             return ReplicaClock.NO_DEADLINE_MS;
         }
         long nowMs = clock.getElapsedMs();
-        if (nowMs >= deadlineMs || leaderIndex != quorum.leaderIdOrSentinel()) {
+        if (nowMs >= deadlineMs || leaderIndex != engine.getQuorum().leaderIdOrSentinel()) {
             leaderIndex = -1;
             environment.networkProbe().probeNeighbours(new BitSet());
             return ReplicaClock.NO_DEADLINE_MS;

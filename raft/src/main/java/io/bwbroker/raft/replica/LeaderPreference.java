@@ -37,7 +37,7 @@ final class LeaderPreference {
         localIndex = environment.localIndex();
         this.clock = clock;
         this.links = links;
-        members = new Member[environment.memberCount()];
+        members = new Member[Membership.MAX_MEMBER_COUNT];
         Arrays.setAll(members, _ -> new Member());
     }
 
@@ -46,6 +46,10 @@ final class LeaderPreference {
             preferredIndexes = List.copyOf(indexes);
             Arrays.setAll(members, _ -> new Member());
         }
+    }
+
+    void forgetMember(int memberIndex) {
+        members[memberIndex] = new Member();
     }
 
     /** Is called once for each term that has a leader. */

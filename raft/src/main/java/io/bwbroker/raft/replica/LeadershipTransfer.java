@@ -4,7 +4,6 @@ import io.bwbroker.raft.log.DurableRaftLog;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.EndQuorumEpochRequestData;
-import org.apache.kafka.raft.QuorumState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +26,6 @@ final class LeadershipTransfer {
     private final ReplicaClock clock;
     private final DurableRaftLog log;
     private final RaftEngine engine;
-    private final QuorumState quorum;
     private final EntryApplier applier;
     private final LostDiskGuard guard;
 
@@ -50,19 +48,18 @@ final class LeadershipTransfer {
         this.clock = clock;
         this.log = log;
         this.engine = engine;
-        this.quorum = engine.getQuorum();
         this.applier = applier;
         this.guard = guard;
     }
 
     boolean isInProgress() {
-        return term == quorum.epoch() && quorum.isLeader();
+        return term == engine.getQuorum().epoch() && engine.getQuorum().isLeader();
     }
 
     /** Requires leadership. It replaces the successor of a transfer in progress. */
     void beginTransfer(int targetIndex) {
         if (!isInProgress()) {
-            term = quorum.epoch();
+            term = engine.getQuorum().epoch();
             startMs = clock.readElapsedMs();
         }
         successorIndex = targetIndex;
@@ -114,10 +111,10 @@ final class LeadershipTransfer {
 
     void handleResignation(EndQuorumEpochRequestData resignation) {
         EndQuorumEpochRequestData.PartitionData partition = getPartition(resignation);
-        if (partition.leaderEpoch() == quorum.epoch()
-                && term != quorum.epoch()
+        if (partition.leaderEpoch() == engine.getQuorum().epoch()
+                && term != engine.getQuorum().epoch()
                 && partition.preferredCandidates().size() == 1) {
-            term = quorum.epoch();
+            term = engine.getQuorum().epoch();
             successorIndex = partition.preferredCandidates().getFirst().candidateId();
             preferenceDeadlineMs = clock.milliseconds() + SUCCESSOR_TIMEOUT_MS;
         }
@@ -131,7 +128,8 @@ final class LeadershipTransfer {
 
     /** Returns the only member to support in an election, or {@link #ANY_MEMBER}. */
     int getPreferredCandidate() {
-        boolean undecided = quorum.epoch() == term || (quorum.epoch() > term && !quorum.hasLeader());
+        boolean undecided = engine.getQuorum().epoch() == term
+                || (engine.getQuorum().epoch() > term && !engine.getQuorum().hasLeader());
         return term >= 0 && undecided && clock.milliseconds() < preferenceDeadlineMs ? successorIndex : ANY_MEMBER;
     }
 

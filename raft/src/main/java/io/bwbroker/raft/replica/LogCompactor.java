@@ -86,13 +86,13 @@ final class LogCompactor {
         long byteCount = applier.getAppliedBytes() - checkpointBytes;
         return byteCount >= options.checkpointIntervalBytes()
                 || (byteCount > options.checkpointIntervalBytes() / EARLY_CHECKPOINT_DIVISOR
-                        && countHolders(checkpoint) == environment.memberCount())
+                        && countHolders(checkpoint) == environment.members().getMemberCount())
                 || applier.getPosition().offset() - checkpoint.offset() >= options.checkpointIntervalEntries();
     }
 
     private int countHolders(LogPosition position) {
-        int holderCount = 1;
-        for (int index = 0; index < environment.memberCount(); index++) {
+        int holderCount = environment.members().isLocalVoter() ? 1 : 0;
+        for (int index = 0; index < environment.members().getIndexCount(); index++) {
             MessageHeader header = links.getLastHeader(index);
             if (header != null && header.electable() && header.highWatermark() >= position.offset()) {
                 holderCount++;

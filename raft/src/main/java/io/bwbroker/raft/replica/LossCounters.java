@@ -19,9 +19,9 @@ final class LossCounters {
         this.probe = environment.networkProbe();
         this.clock = clock;
         this.links = links;
-        inboundLossCounts = new long[environment.memberCount()];
-        reportedRetransmitCounts = new long[environment.memberCount()];
-        reportTimesMs = new long[environment.memberCount()];
+        inboundLossCounts = new long[Membership.MAX_MEMBER_COUNT];
+        reportedRetransmitCounts = new long[Membership.MAX_MEMBER_COUNT];
+        reportTimesMs = new long[Membership.MAX_MEMBER_COUNT];
     }
 
     /** Returns a counter that can also fall, after a reconnection or a needless retransmission. */

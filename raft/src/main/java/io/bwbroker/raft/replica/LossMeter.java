@@ -41,7 +41,7 @@ final class LossMeter {
         this.clock = clock;
         this.links = links;
         this.windowMessageCount = windowMessageCount;
-        connections = new Connection[environment.memberCount()];
+        connections = new Connection[Membership.MAX_MEMBER_COUNT];
         Arrays.setAll(connections, _ -> new Connection());
     }
 

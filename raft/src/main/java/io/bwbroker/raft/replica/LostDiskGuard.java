@@ -66,7 +66,7 @@ final class LostDiskGuard {
         this.clock = clock;
         this.metadata = metadata;
         this.electionStore = electionStore;
-        records = new Progress[environment.memberCount()];
+        records = new Progress[Membership.MAX_MEMBER_COUNT];
         recordList = Arrays.asList(records);
         Arrays.fill(records, Progress.INITIAL);
 
@@ -89,9 +89,11 @@ final class LostDiskGuard {
             while (storedRecords.hasRemaining()) {
                 stored.add(Progress.readFrom(storedRecords));
             }
-            if (stored.size() != records.length) {
+            if (environment.members().getMembership().version() == 0
+                    && stored.size() != environment.members().getIndexCount()) {
                 throw new IllegalStateException("the data directory belongs to a group with memberCount="
-                        + stored.size() + ", but the configuration has memberCount=" + records.length);
+                        + stored.size() + ", but the configuration has memberCount="
+                        + environment.members().getIndexCount());
             }
             mergeRecords(environment.localIndex(), stored);
         }
@@ -114,7 +116,7 @@ final class LostDiskGuard {
                         + content.progress();
             }
         }
-        if (evidence != null && records.length > 1) {
+        if (evidence != null && !isOnlyVoter()) {
             markUnverified(evidence);
         }
         rollbackEvidence.renew();
@@ -156,10 +158,11 @@ final class LostDiskGuard {
 
     /**
      * Returns whether a member that lost its disk is excluded from elections and commits. In a group of two it need not
-     * be: the other member holds every committed entry, and votes only for a log that is as complete as its own.
+     * be: the other member holds every committed entry, and votes only for a log that is as complete as its own. With a learner it
+     * may not: that one may have been promoted, and have committed entries with this member.
      */
     boolean excludesResyncingMembers() {
-        return records.length > 2;
+        return environment.members().getMemberCount() > 2;
     }
 
     boolean isExcluded() {
@@ -173,16 +176,18 @@ final class LostDiskGuard {
     /** Returns a view of the records, with the local one up to date. Encode it at once. */
     List<Progress> getRecords() {
         updateRollbackEvidence();
-        return recordList;
+        return recordList.subList(0, environment.members().getIndexCount());
     }
 
     /** Adopts the records that {@code senderIndex} holds, and begins a resync if they show a local loss. */
     void mergeRecords(int senderIndex, List<Progress> senderRecords) {
         Progress local = updateLocalRecord();
-        for (int index = 0; index < records.length; index++) {
+        for (int index = 0; index < senderRecords.size(); index++) {
             raiseRecord(index, senderRecords.get(index));
         }
-        Progress recorded = senderRecords.get(environment.localIndex());
+        Progress recorded = environment.localIndex() < senderRecords.size()
+                ? senderRecords.get(environment.localIndex())
+                : Progress.INITIAL;
         if (local.isBehind(recorded)) {
             markUnverified("the disk holds " + local + ", but member " + senderIndex + " recorded " + recorded);
         }
@@ -200,8 +205,21 @@ final class LostDiskGuard {
         saveGuardState();
     }
 
+    /** A barrier of the previous membership proves nothing: its majority may have been outdated. */
+    void handleMembershipChange() {
+        resyncOffset = 0;
+        if (isResyncing()) {
+            checkHasPeer("the other members have been removed");
+        }
+    }
+
+    private boolean isOnlyVoter() {
+        return environment.members().getVoterCount() == 1
+                && environment.members().isLocalVoter();
+    }
+
     private void checkHasPeer(String cause) {
-        if (records.length == 1) {
+        if (isOnlyVoter()) {
             throw new CorruptDataException(
                     "replicated state is lost, and a single-node domain has no peer to copy it from: " + cause);
         }
@@ -239,7 +257,8 @@ final class LostDiskGuard {
         if (delayMs > 0 || pendingWrite != null) {
             return delayMs > 0 ? delayMs : WRITE_CHECK_INTERVAL_MS;
         }
-        List<Progress> snapshot = List.of(records);
+        List<Progress> snapshot =
+                List.copyOf(recordList.subList(0, environment.members().getIndexCount()));
         LogPosition committed = recordedContent.committed();
         recordsChanged = false;
         lastWriteMs = clock.getElapsedMs();

@@ -21,7 +21,7 @@ final class MajorityClock {
     MajorityClock(ReplicaEnvironment environment, ReplicaClock clock) {
         this.environment = environment;
         this.clock = clock;
-        offsetsMs = new long[environment.memberCount()];
+        offsetsMs = new long[Membership.MAX_MEMBER_COUNT];
         Arrays.fill(offsetsMs, UNKNOWN);
         sortedOffsetsMs = offsetsMs.clone();
     }
@@ -30,8 +30,12 @@ final class MajorityClock {
         offsetsMs[memberIndex] = wallClockMs - clock.getElapsedMs();
     }
 
+    void forgetMember(int memberIndex) {
+        offsetsMs[memberIndex] = UNKNOWN;
+    }
+
     List<Long> listTimesMs() {
-        return Arrays.stream(offsetsMs)
+        return Arrays.stream(offsetsMs, 0, environment.members().getIndexCount())
                 .mapToObj(offsetMs -> offsetMs == UNKNOWN ? UNKNOWN : offsetMs + clock.getElapsedMs())
                 .toList();
     }
@@ -50,9 +54,9 @@ final class MajorityClock {
         long nowMs = clock.readElapsedMs();
         offsetsMs[environment.localIndex()] = environment.wallClockMs().getAsLong() - nowMs;
         int knownCount = 0;
-        for (long offsetMs : offsetsMs) {
-            if (offsetMs != UNKNOWN) {
-                sortedOffsetsMs[knownCount++] = offsetMs;
+        for (int index = 0; index < offsetsMs.length; index++) {
+            if (offsetsMs[index] != UNKNOWN && environment.members().isVoter(index)) {
+                sortedOffsetsMs[knownCount++] = offsetsMs[index];
             }
         }
         if (knownCount < environment.getMajorityCount()) {
@@ -60,7 +64,7 @@ final class MajorityClock {
         }
         Arrays.sort(sortedOffsetsMs, 0, knownCount);
         // A clock can be right only if at most a minority is later, and at most a minority earlier.
-        int maxWrongCount = offsetsMs.length - environment.getMajorityCount();
+        int maxWrongCount = environment.members().getVoterCount() - environment.getMajorityCount();
         int index = Math.min(knownCount - 1 - maxWrongCount, maxWrongCount);
         while (index < maxWrongCount && nowMs + sortedOffsetsMs[index] < referenceTimeMs - MAX_DRIFT_MS) {
             index++;

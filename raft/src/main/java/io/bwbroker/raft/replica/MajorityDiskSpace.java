@@ -21,7 +21,7 @@ final class MajorityDiskSpace {
     MajorityDiskSpace(ReplicaEnvironment environment, MemberLinks links) {
         this.environment = environment;
         this.links = links;
-        levels = new DiskSpace[environment.memberCount()];
+        levels = new DiskSpace[Membership.MAX_MEMBER_COUNT];
         Arrays.fill(levels, DiskSpace.SUFFICIENT);
         sentLevels = levels.clone();
     }

@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The connections to the other members: framing, heartbeats on unused connections, and detection of silent ones. */
+/**
+ * The connections to the other members: framing, heartbeats on unused connections, and detection of silent ones.
+ *
+ * <p>A link counts as connected only while both ends have the same {@link Membership}, so no vote or acknowledgement crosses a change.
+ * Each end reports its membership when a connection opens and when it changes, unless it is the first, which the previous release assumes.
+ */
 final class MemberLinks implements GroupTransport.Listener {
     /** Receives the transport's events, in order, during {@link #dispatchEvents}. */
     interface Handler {
@@ -39,7 +44,17 @@ final class MemberLinks implements GroupTransport.Listener {
     /** Keeps clocks and progress current between members that exchange no Raft messages. */
     private static final long HEARTBEAT_INTERVAL_MS = 1000;
 
+    /** Takes the position of a header's format version. */
+    private static final byte MEMBERSHIP_REPORT = -1;
+
     private static final class Link {
+        /** Whether the transport has a connection. */
+        boolean open;
+
+        /** The last report on the current connection. */
+        @Nullable
+        Membership peerMembership;
+
         boolean connected;
         /** Whether a part of the next message has arrived. */
         boolean receiving;
@@ -67,6 +82,9 @@ final class MemberLinks implements GroupTransport.Listener {
         @GuardedBy("this")
         @Nullable
         ByteBuffer lastSentMessage;
+
+        @GuardedBy("this")
+        int lastSentRecordCount;
     }
 
     /** A class instead of a capturing lambda, which C1 allocates through a call into the VM. */
@@ -85,6 +103,7 @@ final class MemberLinks implements GroupTransport.Listener {
         }
     }
 
+    private final GroupMembers members;
     private final int localIndex;
     private final GroupTransport transport;
     private final LongSupplier wallClockMs;
@@ -98,13 +117,14 @@ final class MemberLinks implements GroupTransport.Listener {
     private Handler handler;
 
     MemberLinks(ReplicaEnvironment environment, ReplicaOptions options, ReplicaClock clock) {
+        members = environment.members();
         localIndex = environment.localIndex();
         this.transport = environment.transport();
         this.wallClockMs = environment.wallClockMs();
         this.clock = clock;
         responseTimeoutMs = options.fetchTimeoutMs() * 3L / 2;
         progressIntervalMs = options.fetchTimeoutMs() / 5;
-        links = new Link[environment.memberCount()];
+        links = new Link[Membership.MAX_MEMBER_COUNT];
         Arrays.setAll(links, index -> new Link());
         Arrays.stream(links).forEach(this::resetSilenceDeadline);
     }
@@ -117,16 +137,68 @@ final class MemberLinks implements GroupTransport.Listener {
     @Override
     public void onConnected(int memberIndex) {
         events.add(() -> {
-            links[memberIndex].connected = true;
-            resetSilenceDeadline(links[memberIndex]);
+            markClosed(memberIndex);
+            links[memberIndex].open = true;
+            reportMembership(memberIndex);
+        });
+    }
+
+    /** Disconnects every member. Call it before the membership changes. */
+    void disconnectAll() {
+        for (int index = 0; index < links.length; index++) {
+            markDisconnected(index);
+        }
+    }
+
+    /** Tells the members of {@code previous} and the transport of the current membership. */
+    void announceMembership(Membership previous) {
+        Membership current = members.getMembership();
+        for (int index = 0; index < links.length; index++) {
+            if (!previous.getNodeId(index).equals(current.getNodeId(index))) {
+                sendMembership(index);
+                markClosed(index);
+            }
+            reportMembership(index);
+        }
+        transport.setMembership(current);
+    }
+
+    private void reportMembership(int memberIndex) {
+        if (members.getMembership().version() > 0) {
+            sendMembership(memberIndex);
+        }
+        updateConnected(memberIndex);
+    }
+
+    private void sendMembership(int memberIndex) {
+        if (links[memberIndex].open) {
+            byte[] encoded = members.getMembership().encode();
+            transport.send(
+                    memberIndex,
+                    ByteBuffer.allocate(1 + encoded.length)
+                            .put(MEMBERSHIP_REPORT)
+                            .put(encoded)
+                            .flip());
+        }
+    }
+
+    private void updateConnected(int memberIndex) {
+        Link link = links[memberIndex];
+        Membership local = members.getMembership();
+        boolean agrees = link.peerMembership == null ? local.version() == 0 : link.peerMembership.equals(local);
+        if (!link.open || !agrees || members.isRemoved()) {
+            markDisconnected(memberIndex);
+        } else if (!link.connected) {
+            link.connected = true;
+            resetSilenceDeadline(link);
             sendCommitReport(memberIndex);
             sendMessage(memberIndex, handler.createClockReport());
-        });
+        }
     }
 
     @Override
     public void onDisconnected(int memberIndex) {
-        events.add(() -> markDisconnected(memberIndex));
+        events.add(() -> markClosed(memberIndex));
     }
 
     @Override
@@ -176,7 +248,7 @@ final class MemberLinks implements GroupTransport.Listener {
     /** Returns whether the member is connected, and its acknowledgements count toward a majority. */
     boolean isVoterConnected(int memberIndex) {
         MessageHeader header = links[memberIndex].lastHeader;
-        return header != null && header.diskState() == DiskState.COMPLETE;
+        return header != null && header.diskState() == DiskState.COMPLETE && members.isVoter(memberIndex);
     }
 
     /** Returns how many messages were sent to the member since start-up. */
@@ -228,6 +300,7 @@ final class MemberLinks implements GroupTransport.Listener {
             synchronized (link) {
                 link.sentCount++;
                 link.lastSentMessage = encoded.duplicate();
+                link.lastSentRecordCount = members.getIndexCount();
                 transport.send(memberIndex, encoded);
             }
         }
@@ -239,7 +312,8 @@ final class MemberLinks implements GroupTransport.Listener {
             Link link = links[index];
             synchronized (link) {
                 if (link.lastSentMessage != null) {
-                    MessageHeader header = MessageHeader.readFrom(link.lastSentMessage.duplicate(), links.length)
+                    MessageHeader header = MessageHeader.readFrom(
+                                    link.lastSentMessage.duplicate(), link.lastSentRecordCount)
                             .withWallClockMs(wallClockMs.getAsLong());
                     link.sentCount++;
                     transport.sendConcurrently(index, MessageCodec.encodeMessage(header, new GroupMessage.KeepAlive()));
@@ -287,17 +361,20 @@ final class MemberLinks implements GroupTransport.Listener {
 
     private void receiveMessage(int memberIndex, ByteBuffer input) {
         Link link = links[memberIndex];
+        if (link.open && input.hasRemaining() && input.get(input.position()) == MEMBERSHIP_REPORT) {
+            receiveMembership(memberIndex, input.position(input.position() + 1));
+            return;
+        }
         if (!link.connected) {
             return;
         }
         MessageHeader header;
         GroupMessage message;
         try {
-            header = MessageHeader.readFrom(input, links.length);
+            header = MessageHeader.readFrom(input, members.getIndexCount());
             message = MessageCodec.decodeMessage(input);
         } catch (RuntimeException exception) {
-            LOGGER.warn("Reconnecting to member {} after a malformed message: {}", memberIndex, exception.toString());
-            reconnectMember(memberIndex);
+            rejectMessage(memberIndex, exception);
             return;
         }
         link.lastHeader = header;
@@ -307,6 +384,24 @@ final class MemberLinks implements GroupTransport.Listener {
         handler.handleMessage(memberIndex, header, message);
     }
 
+    private void receiveMembership(int memberIndex, ByteBuffer input) {
+        Membership reported;
+        try {
+            reported = Membership.readFrom(input);
+        } catch (RuntimeException exception) {
+            rejectMessage(memberIndex, exception);
+            return;
+        }
+        links[memberIndex].peerMembership = reported;
+        members.offerMembership(reported);
+        updateConnected(memberIndex);
+    }
+
+    private void rejectMessage(int memberIndex, RuntimeException cause) {
+        LOGGER.warn("Reconnecting to member {} after a malformed message: {}", memberIndex, cause.toString());
+        reconnectMember(memberIndex);
+    }
+
     private void resetSilenceDeadline(Link link) {
         link.lastReceiveMs = clock.milliseconds();
         link.silenceDeadlineMs = clock.milliseconds() + 2 * HEARTBEAT_INTERVAL_MS + responseTimeoutMs;
@@ -314,6 +409,12 @@ final class MemberLinks implements GroupTransport.Listener {
 
     private void reconnectMember(int memberIndex) {
         transport.reconnect(memberIndex);
+        markClosed(memberIndex);
+    }
+
+    private void markClosed(int memberIndex) {
+        links[memberIndex].open = false;
+        links[memberIndex].peerMembership = null;
         markDisconnected(memberIndex);
     }
 

@@ -24,7 +24,6 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.VoteRequestData;
 import org.apache.kafka.common.message.VoteResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.raft.QuorumState;
 
 /** Checks each message's header, and then passes the message to the component that handles it. */
 record MessageRouter(
@@ -33,7 +32,6 @@ record MessageRouter(
         MajorityClock majorityClock,
         MajorityDiskSpace diskSpace,
         RaftEngine engine,
-        QuorumState quorum,
         MemberLinks links,
         LostDiskGuard guard,
         ElectionCoordinator elections,
@@ -60,9 +58,9 @@ record MessageRouter(
     @Override
     public MessageHeader createHeader(int receiverIndex) {
         return new MessageHeader(
-                quorum.epoch(),
-                quorum.leaderIdOrSentinel(),
-                quorum.isLeader(),
+                engine.getQuorum().epoch(),
+                engine.getQuorum().leaderIdOrSentinel(),
+                engine.getQuorum().isLeader(),
                 // Like a lost disk, a minority fork must not keep the others from a unanimous election.
                 forks.isMinorityFork() ? DiskState.LOST : guard.getState(),
                 elections.isElectable(),
@@ -89,7 +87,7 @@ record MessageRouter(
         guard.offerResyncOffset(header.resyncOffset());
         majorityClock.recordTime(senderIndex, header.wallClockMs());
         elections.handleHeader(senderIndex, header);
-        if (header.leading() || quorum.isLeader()) {
+        if (header.leading() || engine.getQuorum().isLeader()) {
             clock.recordPeerLag(header.lagMs());
         }
         uplinkMonitor.handleMessage(senderIndex);
@@ -157,8 +155,8 @@ record MessageRouter(
     private void recordContact(int senderIndex, MessageHeader header) {
         if (engine.getFollowedIndex() == senderIndex && header.leading()) {
             engine.restartFetchTimeout();
-        } else if (quorum.isLeader()
-                && header.term() == quorum.epoch()
+        } else if (engine.getQuorum().isLeader()
+                && header.term() == engine.getQuorum().epoch()
                 && countsTowardMajority(senderIndex, header.diskState())) {
             engine.recordFollowerContact(senderIndex);
         }
@@ -204,7 +202,7 @@ record MessageRouter(
     }
 
     private boolean isLeaderOrFollowerOf(int memberIndex) {
-        return quorum.isLeader() || engine.getFollowedIndex() == memberIndex;
+        return engine.getQuorum().isLeader() || engine.getFollowedIndex() == memberIndex;
     }
 
     @Override
@@ -244,9 +242,10 @@ record MessageRouter(
     }
 
     private boolean countsTowardMajority(int memberIndex, DiskState diskState) {
-        return diskState == DiskState.COMPLETE
-                || !guard.excludesResyncingMembers()
-                || (diskState == DiskState.UNVERIFIED && unanimousElection.isUnanimousVoter(memberIndex));
+        return environment.members().isVoter(memberIndex)
+                && (diskState == DiskState.COMPLETE
+                        || !guard.excludesResyncingMembers()
+                        || (diskState == DiskState.UNVERIFIED && unanimousElection.isUnanimousVoter(memberIndex)));
     }
 
     private void handleResponse(int senderIndex, MessageHeader header, Response response) {
@@ -255,19 +254,19 @@ record MessageRouter(
             data = RequestChannel.createUnavailableResponse(data);
         } else if (namesForgottenLeadership(header)
                 && data instanceof VoteResponseData vote
-                && quorum.isProspective()) {
+                && engine.getQuorum().isProspective()) {
             // In a group of two, the pre-vote must still count: this member may be the only one that can win.
             vote.topics().forEach(topic -> topic.partitions().getFirst().setLeaderId(-1));
         } else if (namesForgottenLeadership(header)) {
             data = RequestChannel.createUnavailableResponse(data);
         } else if (data instanceof FetchResponseData fetchResponse && FetchMessages.causesTruncation(fetchResponse)) {
-            if (header.term() >= quorum.epoch() && divergence.permitsTruncation(header, fetchResponse)) {
+            if (header.term() >= engine.getQuorum().epoch() && divergence.permitsTruncation(header, fetchResponse)) {
                 guard.saveGuardState();
             } else {
                 data = RequestChannel.createUnavailableResponse(data);
             }
         } else if (FetchMessages.isRecordsResponse(data)) {
-            if (header.term() == quorum.epoch()) {
+            if (header.term() == engine.getQuorum().epoch()) {
                 divergence.recordAgreement();
             }
             applyScheduler.addReceivedBytes(FetchMessages.getRecords(data).sizeInBytes());
@@ -285,9 +284,9 @@ record MessageRouter(
 
     /** Only members that were rolled back elect a second leader in a term. The library throws when it hears of one. */
     private boolean namesOtherLeaderOfTerm(MessageHeader header) {
-        int leaderIndex = quorum.leaderIdOrSentinel();
+        int leaderIndex = engine.getQuorum().leaderIdOrSentinel();
         return header.leaderIndex() != leaderIndex
-                && header.term() == quorum.epoch()
+                && header.term() == engine.getQuorum().epoch()
                 && header.leaderIndex() >= 0
                 && leaderIndex >= 0;
     }
@@ -296,7 +295,8 @@ record MessageRouter(
     private boolean namesForgottenLeadership(MessageHeader header) {
         int localIndex = environment.localIndex();
         return header.leaderIndex() == localIndex
-                && (header.term() > quorum.epoch()
-                        || (header.term() == quorum.epoch() && quorum.leaderIdOrSentinel() != localIndex));
+                && (header.term() > engine.getQuorum().epoch()
+                        || (header.term() == engine.getQuorum().epoch()
+                                && engine.getQuorum().leaderIdOrSentinel() != localIndex));
     }
 }

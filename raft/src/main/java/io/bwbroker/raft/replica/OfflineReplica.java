@@ -86,7 +86,8 @@ public final class OfflineReplica implements AutoCloseable {
         EntryApplier applier = new EntryApplier(
                 new ReplicaStorage(storage.log(), storeCopy, storage.metadata(), storage.rollbackEvidence()),
                 () -> {},
-                entryConsumer);
+                entryConsumer,
+                _ -> {});
         applier.restoreState();
         boolean hasMoreEntries = true;
         while (hasMoreEntries) {

@@ -106,12 +106,10 @@ final class RaftClientFactory {
             QuorumStateStore electionStore,
             NetworkChannel channel,
             RaftMessageQueue queue,
+            EntrySerde serde,
             IntSupplier entryBytes) {
         Map<Integer, InetSocketAddress> voters = new TreeMap<>();
-        for (int index = 0; index < environment.memberCount(); index++) {
-            // The library requires addresses, but the transport routes by member index.
-            voters.put(index, InetSocketAddress.createUnresolved("member", index + 1));
-        }
+        environment.members().listLibraryVoters().forEach(index -> voters.put(index, createAddress(index)));
         KafkaRaftClient<byte[]> client;
         try {
             Constructor<?> constructor = KafkaRaftClient.class.getDeclaredConstructor(
@@ -137,7 +135,7 @@ final class RaftClientFactory {
             client = (KafkaRaftClient<byte[]>) constructor.newInstance(
                     OptionalInt.of(environment.localIndex()),
                     new Uuid(1, environment.localIndex()),
-                    new EntrySerde(),
+                    serde,
                     channel,
                     queue,
                     log,
@@ -149,7 +147,7 @@ final class RaftClientFactory {
                     CLUSTER_ID,
                     /* bootstrapServers */ List.of(),
                     Endpoints.fromInetSocketAddresses(
-                            Map.of(channel.listenerName(), voters.get(environment.localIndex()))),
+                            Map.of(channel.listenerName(), createAddress(environment.localIndex()))),
                     new SupportedVersionRange((short) 0, (short) 0),
                     new LogContext(),
                     environment.random(),
@@ -160,6 +158,11 @@ final class RaftClientFactory {
         client.initialize(voters, electionStore, createDisabledMetrics(time), ignoredStaticVoters -> {});
         disableVoterSetScan(client);
         return client;
+    }
+
+    /** The library requires addresses, but the transport routes by member index. */
+    private static InetSocketAddress createAddress(int memberIndex) {
+        return InetSocketAddress.createUnresolved("member", memberIndex + 1);
     }
 
     /**

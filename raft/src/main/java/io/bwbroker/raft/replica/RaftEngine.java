@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -30,9 +31,11 @@ final class RaftEngine {
     private final ReplicaClock clock;
     private final DurableRaftLog log;
     private final RequestChannel channel = new RequestChannel();
-    private final InlineMessageQueue queue = new InlineMessageQueue();
-    private final KafkaRaftClient<byte[]> client;
-    private final QuorumState quorum;
+    private final EntrySerde serde = new EntrySerde();
+    private final Function<InlineMessageQueue, KafkaRaftClient<byte[]>> clientFactory;
+    private InlineMessageQueue queue = new InlineMessageQueue();
+    private KafkaRaftClient<byte[]> client;
+    private QuorumState quorum;
     private final long fetchTimeoutMs;
     private long deadlineMs;
     private int appendedEntryBytes;
@@ -46,16 +49,30 @@ final class RaftEngine {
         this.clock = clock;
         this.log = log;
         fetchTimeoutMs = options.fetchTimeoutMs();
-        client = RaftClientFactory.createClient(
-                environment, options, clock, log, electionStore, channel, queue, () -> appendedEntryBytes);
+        clientFactory = clientQueue -> RaftClientFactory.createClient(
+                environment, options, clock, log, electionStore, channel, clientQueue, serde, () -> appendedEntryBytes);
+        client = clientFactory.apply(queue);
         quorum = RaftClientFactory.getQuorumState(client);
+    }
+
+    /** Replaces the client, whose voter set is static, with one for the current membership. A voter starts a pre-vote at once. */
+    void restartClient() {
+        client.close();
+        channel.clearRequests();
+        queue = new InlineMessageQueue();
+        client = clientFactory.apply(queue);
+        quorum = RaftClientFactory.getQuorumState(client);
+        if (quorum.isUnattached() && quorum.isVoter()) {
+            RaftClientFactory.getElectionTimer(quorum.unattachedStateOrThrow()).reset(0);
+        }
+        deadlineMs = 0;
     }
 
     RequestChannel getChannel() {
         return channel;
     }
 
-    /** Returns the library's state, for reading only. */
+    /** Returns the library's state, for reading only. A change of the membership replaces it. */
     QuorumState getQuorum() {
         return quorum;
     }
@@ -162,6 +179,10 @@ final class RaftEngine {
         runDueWork();
     }
 
+    void appendMembership(Membership membership) {
+        appendRecord(serde.createBarrier(membership));
+    }
+
     void resignLeadership() {
         client.resign(quorum.epoch());
         pollClient();
@@ -203,10 +224,22 @@ final class RaftEngine {
         client.close();
     }
 
+    /** An observer starts no election when a timer expires, and the library would then ask for polls without a pause. */
+    private void renewObserverTimers() {
+        if (quorum.isUnattached()) {
+            RaftClientFactory.getElectionTimer(quorum.unattachedStateOrThrow()).updateAndReset(fetchTimeoutMs);
+        } else if (quorum.isFollower()) {
+            quorum.followerStateOrThrow().overrideFetchTimeout(clock.milliseconds(), fetchTimeoutMs);
+        }
+    }
+
     private void pollClient() {
         if (quorum.isFollower()) {
             // Suppresses the UpdateRaftVoter request, which only prepares an upgrade to dynamic voters.
             quorum.followerStateOrThrow().setHasUpdatedLeader();
+        }
+        if (quorum.isObserver()) {
+            renewObserverTimers();
         }
         client.poll();
         deadlineMs = clock.milliseconds() + queue.getIdleTimeMs();

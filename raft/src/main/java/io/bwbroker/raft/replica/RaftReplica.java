@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.message.EndQuorumEpochRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.VoteRequestData;
-import org.apache.kafka.raft.QuorumState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +24,7 @@ public final class RaftReplica implements Replica {
     private static final long NO_OFFSET = -1;
 
     private final ReplicaEnvironment environment;
+    private final GroupMembers members;
     private final StateMachine stateMachine;
     private final DurableRaftLog log;
     private final ReplicaClock clock;
@@ -32,7 +32,6 @@ public final class RaftReplica implements Replica {
     private final MajorityDiskSpace diskSpace;
     private final LostDiskGuard guard;
     private final RaftEngine engine;
-    private final QuorumState quorum;
     private final MemberLinks links;
     private final EntryApplier applier;
     private final ApplyScheduler applyScheduler;
@@ -42,6 +41,7 @@ public final class RaftReplica implements Replica {
     private final ElectionCoordinator elections;
     private final UnanimousElection unanimousElection;
     private final LeadershipTransfer transfer;
+    private final MembershipChanger changer;
     private final LeaderPreference preference;
     private final UplinkMonitor uplinkMonitor;
     private final DivergenceGuard divergence;
@@ -49,6 +49,7 @@ public final class RaftReplica implements Replica {
     private final Maintenance maintenance;
     private final StoreExporter exporter;
     private final List<Consumer<Status>> statusListeners = new ArrayList<>();
+    private List<String> preferredIds = List.of();
     private Status status;
     private int lastTermWithLeader = -1;
     private long leaderChangeCount;
@@ -69,14 +70,15 @@ public final class RaftReplica implements Replica {
         clock = new ReplicaClock(environment.monotonicNanos());
         majorityClock = new MajorityClock(environment, clock);
         VersionedMetadata metadata = new VersionedMetadata(storage.metadata());
+        members = environment.members();
+        members.loadMembership(metadata);
         ElectionStore electionStore = new ElectionStore(environment, metadata, log);
-        applier = new EntryApplier(storage, stateMachine);
+        applier = new EntryApplier(storage, stateMachine, members);
         guard = new LostDiskGuard(
                 environment, options, clock, metadata, electionStore, storage.rollbackEvidence(), applier);
         checkStoreAgainstLog(storage.store().getAppliedPosition().offset());
 
         engine = new RaftEngine(environment, options, clock, log, electionStore);
-        quorum = engine.getQuorum();
         links = new MemberLinks(environment, options, clock);
         diskSpace = new MajorityDiskSpace(environment, links);
         applyScheduler = new ApplyScheduler(options, clock, applier);
@@ -88,6 +90,7 @@ public final class RaftReplica implements Replica {
                 environment, options, clock, log, engine, links, applier, termHistory, uplinkMonitor);
         fetchStream = new FetchStream(log, engine, links);
         proposer = new EntryProposer(environment, options, clock, log, engine, applier, fetches, stateMachine);
+        changer = new MembershipChanger(members, clock, log, engine, links, guard, fetches, proposer, transfer);
         divergence = new DivergenceGuard(metadata, log, applier);
         forks = new ForkDetector(environment, log, applier, termHistory);
         LossCounters lossCounters = new LossCounters(environment, clock, links);
@@ -98,7 +101,7 @@ public final class RaftReplica implements Replica {
                 environment,
                 clock,
                 log,
-                quorum,
+                engine,
                 links,
                 lossCounters,
                 uplinkMonitor,
@@ -115,7 +118,7 @@ public final class RaftReplica implements Replica {
                 this::isStateUsable,
                 stateMachine::getFirstLiveTerm);
         unanimousElection = new UnanimousElection(environment, engine, links, guard);
-        ResyncBarriers barriers = new ResyncBarriers(environment.memberCount(), log, engine);
+        ResyncBarriers barriers = new ResyncBarriers(log, engine);
         LogCompactor compactor = new LogCompactor(environment, options, clock, storage, applier, links, termHistory);
         exporter = new StoreExporter(environment, options, clock, storage.store(), applier, links, this::isStateUsable);
         StoreImporter importer = new StoreImporter(environment, clock, storage, applier, engine, links);
@@ -138,7 +141,6 @@ public final class RaftReplica implements Replica {
                 majorityClock,
                 diskSpace,
                 engine,
-                quorum,
                 links,
                 guard,
                 elections,
@@ -162,7 +164,12 @@ public final class RaftReplica implements Replica {
                 importer,
                 maintenance));
         applier.restoreState();
-        status = new Status(isResyncing() ? Role.RECOVERING : Role.FOLLOWER, quorum.epoch(), -1, false);
+        status = new Status(
+                isResyncing() ? Role.RECOVERING : Role.FOLLOWER,
+                engine.getQuorum().epoch(),
+                -1,
+                false);
+        environment.transport().setMembership(members.getMembership());
         environment.transport().setListener(links);
     }
 
@@ -174,7 +181,8 @@ public final class RaftReplica implements Replica {
     private void checkStoreAgainstLog(long storeOffset) {
         long endOffset = log.endOffset().offset();
         // A store that is behind the log's start is an interrupted import, which needs a peer but broke no promise.
-        if (storeOffset > endOffset || (storeOffset < log.startOffset() && environment.memberCount() == 1)) {
+        if (storeOffset > endOffset
+                || (storeOffset < log.startOffset() && members.getVoterCount() == 1 && members.isLocalVoter())) {
             guard.markLost("the store is at offset=" + storeOffset + ", outside the log [" + log.startOffset() + ", "
                     + endOffset + "]");
         }
@@ -237,10 +245,12 @@ public final class RaftReplica implements Replica {
     }
 
     private long pollComponents() {
-        boolean leaderKnown = quorum.isFollower() || quorum.isLeader();
+        boolean leaderKnown =
+                engine.getQuorum().isFollower() || engine.getQuorum().isLeader();
         clock.beginPoll(leaderKnown, leaderKnown ? 1 : elections.computeTimeoutFactor());
         long durableEndOffset = log.getDurableEndOffset();
         links.dispatchEvents();
+        activateMembership();
         fetchStream.submitEarlyResponses();
         diskSpace.sendReports();
         unanimousElection.resignIfUnverified();
@@ -249,18 +259,23 @@ public final class RaftReplica implements Replica {
         fetches.submitAcknowledgements();
 
         proposer.updateLeadership();
-        boolean readyFollower = quorum.isFollower() && status.ready() && status.term() == quorum.epoch();
+        boolean readyFollower = engine.getQuorum().isFollower()
+                && status.ready()
+                && status.term() == engine.getQuorum().epoch();
         long committedOffset = Math.max(
                 engine.getHighWatermark(), applier.getCommittedPosition().offset());
         if (applyScheduler.applyDueEntries(committedOffset, readyFollower)) {
             delayMs = 0;
         }
+        activateMembership();
         proposer.updateLeadership();
         publishStatus();
         delayMs = Math.min(delayMs, uplinkMonitor.poll());
-        delayMs = Math.min(delayMs, proposer.poll(transfer.isInProgress() || uplinkMonitor.isPausingEntries()));
+        delayMs = Math.min(delayMs, changer.poll());
+        boolean draining = transfer.isInProgress() || changer.isPausingEntries();
+        delayMs = Math.min(delayMs, proposer.poll(draining || uplinkMonitor.isPausingEntries()));
         delayMs = Math.min(delayMs, transfer.poll());
-        delayMs = Math.min(delayMs, fetches.sendResponses(transfer.isInProgress()));
+        delayMs = Math.min(delayMs, fetches.sendResponses(changer.isPausingEntries() || transfer.isInProgress()));
 
         // A resyncing member that is not excluded leads only with the votes of all others.
         if (guard.isResyncing() && proposer.isLeading() && !guard.isExcluded()) {
@@ -277,7 +292,7 @@ public final class RaftReplica implements Replica {
         proposer.updateLeadership();
         publishStatus();
         boolean awaitingSync = fetches.hasHeldAcknowledgement(durableEndOffset)
-                || (quorum.isLeader() && engine.getHighWatermark() > durableEndOffset);
+                || (engine.getQuorum().isLeader() && engine.getHighWatermark() > durableEndOffset);
         if (awaitingSync) {
             // The listener only has to wake the state thread: the poll that follows reads the durable end offset.
             log.notifyAfterNextSync(() -> {});
@@ -287,6 +302,30 @@ public final class RaftReplica implements Replica {
             delayMs = 0;
         }
         return clock.endPoll(Math.min(delayMs, clock.toElapsedDelayMs(engine.getDelayMs())));
+    }
+
+    /** Continues under the latest membership, if that has changed. Its voters then elect a leader. */
+    private void activateMembership() {
+        if (!members.isOutdated()) {
+            return;
+        }
+        Membership previous = members.getMembership();
+        links.disconnectAll();
+        members.activateLatest();
+        Membership current = members.getMembership();
+        LOGGER.info(members.isRemoved() ? "This node has been removed from {}" : "Continuing under {}", current);
+        for (int index = 0; index < Membership.MAX_MEMBER_COUNT; index++) {
+            if (!previous.getNodeId(index).equals(current.getNodeId(index))) {
+                majorityClock.forgetMember(index);
+                preference.forgetMember(index);
+            }
+        }
+        guard.handleMembershipChange();
+        engine.restartClient();
+        proposer.updateLeadership();
+        links.announceMembership(previous);
+        setPreferredLeaders(preferredIds);
+        publishStatus();
     }
 
     private void sendRequests() {
@@ -322,20 +361,20 @@ public final class RaftReplica implements Replica {
         Role role = getRole();
         boolean ready = role == Role.LEADER || (role == Role.FOLLOWER && hasCaughtUpWith(leaderIndex));
         if (role == status.role()
-                && quorum.epoch() == status.term()
+                && engine.getQuorum().epoch() == status.term()
                 && leaderIndex == status.leaderIndex()
                 && ready == status.ready()) {
             return;
         }
-        if (leaderIndex >= 0 && quorum.epoch() != lastTermWithLeader) {
-            lastTermWithLeader = quorum.epoch();
+        if (leaderIndex >= 0 && engine.getQuorum().epoch() != lastTermWithLeader) {
+            lastTermWithLeader = engine.getQuorum().epoch();
             leaderChangeCount++;
             preference.recordLeader(leaderIndex);
             LOGGER.info("Member {} leads term {}", leaderIndex, lastTermWithLeader);
         }
-        status = new Status(role, quorum.epoch(), leaderIndex, ready);
+        status = new Status(role, engine.getQuorum().epoch(), leaderIndex, ready);
         if (ready) {
-            proposer.reportLeader(quorum.epoch());
+            proposer.reportLeader(engine.getQuorum().epoch());
         }
         maintenance.requestRun();
         statusListeners.forEach(listener -> listener.accept(status));
@@ -348,7 +387,7 @@ public final class RaftReplica implements Replica {
         if (isResyncing()) {
             return Role.RECOVERING;
         }
-        return quorum.isNomineeState() || quorum.isLeader() ? Role.CANDIDATE : Role.FOLLOWER;
+        return engine.getQuorum().isNomineeState() || engine.getQuorum().isLeader() ? Role.CANDIDATE : Role.FOLLOWER;
     }
 
     private boolean isResyncing() {
@@ -363,7 +402,7 @@ public final class RaftReplica implements Replica {
         if (leaderIndex < 0) {
             return false;
         }
-        if (status.ready() && status.term() == quorum.epoch()) {
+        if (status.ready() && status.term() == engine.getQuorum().epoch()) {
             return true;
         }
         MessageHeader header = links.getLastHeader(leaderIndex);
@@ -399,7 +438,7 @@ public final class RaftReplica implements Replica {
 
     @Override
     public void transferLeadership() {
-        if (environment.memberCount() > 1) {
+        if (members.getVoterCount() > 1) {
             beginTransfer(LeadershipTransfer.ANY_MEMBER);
         }
     }
@@ -411,9 +450,32 @@ public final class RaftReplica implements Replica {
         }
     }
 
-    /** Makes the first healthy one of {@code memberIndexes} the leader. Every member must be given the same list. */
-    public void setPreferredLeaders(List<Integer> memberIndexes) {
-        preference.setPreferredIndexes(memberIndexes);
+    /** Makes the first healthy voter among {@code nodeIds} the leader. Every member must be given the same list. */
+    public void setPreferredLeaders(List<String> nodeIds) {
+        preferredIds = List.copyOf(nodeIds);
+        preference.setPreferredIndexes(nodeIds.stream()
+                .map(getMembership().nodeIds()::indexOf)
+                .filter(members::isVoter)
+                .toList());
+    }
+
+    /**
+     * Makes the group add and remove members until it consists of {@code nodeIds}, unless none of them is a voter. The list must be
+     * replicated state, and be passed while the entry that changes it is applied.
+     */
+    public void setTargetMembers(List<String> nodeIds) {
+        changer.setTarget(nodeIds);
+        clock.limitDelay(clock.readElapsedMs());
+    }
+
+    @Override
+    public Membership getMembership() {
+        return members.getMembership();
+    }
+
+    @Override
+    public boolean canRemoveMember(String nodeId) {
+        return changer.canRemove(nodeId);
     }
 
     @Override
@@ -424,10 +486,10 @@ public final class RaftReplica implements Replica {
 
     @Override
     public boolean isCutOff() {
-        int reachableCount = 1;
-        for (int index = 0; index < environment.memberCount(); index++) {
-            if (index != environment.localIndex() && links.hasRecentMessage(index)) {
-                if (index == quorum.leaderIdOrSentinel()) {
+        int reachableCount = members.isLocalVoter() ? 1 : 0;
+        for (int index = 0; index < members.getIndexCount(); index++) {
+            if (index != environment.localIndex() && members.isVoter(index) && links.hasRecentMessage(index)) {
+                if (index == engine.getQuorum().leaderIdOrSentinel()) {
                     return false;
                 }
                 reachableCount++;

@@ -37,6 +37,12 @@ public interface Replica extends AutoCloseable {
 
     Statistics getStatistics();
 
+    /** Returns the members that this node knows. The indexes in this interface refer to them. */
+    Membership getMembership();
+
+    /** Returns whether the other voters would have an available majority without {@code nodeId}. Only the leader knows that. */
+    boolean canRemoveMember(String nodeId);
+
     /** Returns the latest Unix time that a majority of the clocks has reached, if a majority is known. Where unknown clocks leave several candidates, it is the earliest that is not behind {@code referenceTimeMs}. */
     OptionalLong getMajorityTimeMs(long referenceTimeMs);
 

@@ -17,8 +17,7 @@ import java.util.function.Supplier;
  * @param stateThread runs a task on the state thread, which calls {@link Replica#poll} afterwards
  */
 public record ReplicaEnvironment(
-        int memberCount,
-        int localIndex,
+        GroupMembers members,
         GroupTransport transport,
         NetworkProbe networkProbe,
         LongSupplier monotonicNanos,
@@ -27,17 +26,12 @@ public record ReplicaEnvironment(
         Random random,
         Executor worker,
         Executor stateThread) {
-    private static final int MAX_MEMBER_COUNT = 7;
-
-    public ReplicaEnvironment {
-        if (memberCount > MAX_MEMBER_COUNT || localIndex < 0 || localIndex >= memberCount) {
-            throw new IllegalArgumentException("memberCount=" + memberCount + " must be 1 to " + MAX_MEMBER_COUNT
-                    + " and include localIndex=" + localIndex);
-        }
+    int localIndex() {
+        return members.getLocalIndex();
     }
 
     int getMajorityCount() {
-        return memberCount / 2 + 1;
+        return members.getMajorityCount();
     }
 
     /** Runs {@code task} on the worker. The result completes on the state thread, so a poll follows it. */

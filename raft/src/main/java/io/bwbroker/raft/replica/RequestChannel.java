@@ -39,6 +39,13 @@ final class RequestChannel implements NetworkChannel {
         return unsentRequests.isEmpty() ? null : unsentRequests.removeFirst();
     }
 
+    /** Forgets the requests of a client that has been closed. */
+    void clearRequests() {
+        pendingByMember.clear();
+        unsentRequests.clear();
+        sentFetches.clear();
+    }
+
     void removeUnsentRequest(RaftRequest.Outbound request) {
         unsentRequests.remove(request);
     }

@@ -16,10 +16,10 @@ final class ResyncBarriers {
 
     private int term;
 
-    ResyncBarriers(int memberCount, DurableRaftLog log, RaftEngine engine) {
+    ResyncBarriers(DurableRaftLog log, RaftEngine engine) {
         this.log = log;
         this.engine = engine;
-        barrierEndOffsets = new long[memberCount];
+        barrierEndOffsets = new long[Membership.MAX_MEMBER_COUNT];
     }
 
     /** Appends a barrier if this member leads and has appended none since {@code memberIndex} connected. */

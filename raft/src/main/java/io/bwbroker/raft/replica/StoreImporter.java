@@ -130,12 +130,12 @@ final class StoreImporter {
 
     /** Returns the next connected member in turn, or -1. The first attempt spares the leader if it can. */
     private int selectSource() {
-        int memberCount = environment.memberCount();
+        int indexCount = environment.members().getIndexCount();
         if (nextAttemptMs == 0) {
             nextSourceIndex = engine.getFollowedIndex() + 1;
         }
-        for (int attempt = 0; attempt < memberCount; attempt++) {
-            int memberIndex = nextSourceIndex++ % memberCount;
+        for (int attempt = 0; attempt < indexCount; attempt++) {
+            int memberIndex = nextSourceIndex++ % indexCount;
             if (links.isConnected(memberIndex)) {
                 return memberIndex;
             }

@@ -90,14 +90,16 @@ final class UnanimousElection {
 
     /** Returns whether so many disks are lost or unverified that even the best log may lack a committed entry. */
     boolean isMajorityResyncing() {
-        int resyncingCount = guard.isResyncing() ? 1 : 0;
-        for (int index = 0; index < environment.memberCount(); index++) {
+        int resyncingCount = guard.isResyncing() && environment.members().isLocalVoter() ? 1 : 0;
+        for (int index = 0; index < environment.members().getIndexCount(); index++) {
             MessageHeader header = links.getLastHeader(index);
-            if (header != null && header.diskState() != DiskState.COMPLETE) {
+            if (header != null
+                    && header.diskState() != DiskState.COMPLETE
+                    && environment.members().isVoter(index)) {
                 resyncingCount++;
             }
         }
-        return resyncingCount > environment.memberCount() / 2;
+        return resyncingCount > environment.members().getVoterCount() / 2;
     }
 
     private boolean answersCurrentRound(int senderIndex, Response response) {
@@ -113,10 +115,13 @@ final class UnanimousElection {
     }
 
     private boolean isUnanimous() {
-        for (int index = 0; index < environment.memberCount(); index++) {
+        for (int index = 0; index < environment.members().getIndexCount(); index++) {
             MessageHeader header = links.getLastHeader(index);
             boolean diskLost = header != null && header.diskState() == DiskState.LOST;
-            if (index != environment.localIndex() && !grantingMembers.get(index) && !diskLost) {
+            if (index != environment.localIndex()
+                    && environment.members().isVoter(index)
+                    && !grantingMembers.get(index)
+                    && !diskLost) {
                 return false;
             }
         }

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.stream.IntStream;
-import org.apache.kafka.raft.QuorumState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,10 +45,9 @@ final class UplinkMonitor {
     private final ReplicaClock clock;
     private final DurableRaftLog log;
     private final RaftEngine engine;
-    private final QuorumState quorum;
     private final MemberLinks links;
     private final LeadershipTransfer transfer;
-    private final int requiredFollowerCount;
+    private final GroupMembers members;
     private final ThroughputMeter[] meters;
     private final BitSet testedMembers = new BitSet();
 
@@ -78,11 +76,10 @@ final class UplinkMonitor {
         this.clock = clock;
         this.log = log;
         this.engine = engine;
-        this.quorum = engine.getQuorum();
         this.links = links;
         this.transfer = transfer;
-        requiredFollowerCount = environment.getMajorityCount() - 1;
-        meters = new ThroughputMeter[environment.memberCount()];
+        members = environment.members();
+        meters = new ThroughputMeter[Membership.MAX_MEMBER_COUNT];
         Arrays.setAll(meters, _ -> new ThroughputMeter());
     }
 
@@ -91,8 +88,8 @@ final class UplinkMonitor {
         if (byteCount < ThroughputMeter.MIN_MESSAGE_BYTES) {
             return;
         }
-        if (term != quorum.epoch()) {
-            term = quorum.epoch();
+        if (term != engine.getQuorum().epoch()) {
+            term = engine.getQuorum().epoch();
             phase = Phase.MEASURING;
             pauseDeadlineMs = 0;
             nextTestMs = 0;
@@ -162,18 +159,19 @@ final class UplinkMonitor {
     }
 
     private boolean isLeadingTerm() {
-        return quorum.isLeader() && term == quorum.epoch();
+        return engine.getQuorum().isLeader() && term == engine.getQuorum().epoch();
     }
 
     private void handleSlowMessage() {
         long nowMs = clock.getElapsedMs();
+        int requiredFollowerCount = members.getMajorityCount() - 1;
         int[] fastestFirst = IntStream.range(0, meters.length)
                 .filter(links::isVoterConnected)
                 .boxed()
                 .sorted(Comparator.comparingDouble(index -> -meters[index].getBytesPerMs(nowMs)))
                 .mapToInt(Integer::intValue)
                 .toArray();
-        if (fastestFirst.length < requiredFollowerCount) {
+        if (requiredFollowerCount == 0 || fastestFirst.length < requiredFollowerCount) {
             return;
         }
         // This follower completes the majority, so its connection limits the commits.

@@ -116,7 +116,7 @@ final class UplinkTester {
         missingStreamCount = environment.getMajorityCount() - 1;
         streams.clear();
         long maxRoundTripMs = 0;
-        for (int index = 0; index < environment.memberCount(); index++) {
+        for (int index = 0; index < environment.members().getIndexCount(); index++) {
             if (links.isVoterConnected(index)) {
                 SendCounters counters = environment.networkProbe().readSendCounters(index);
                 if (counters.minRoundTripMs() <= request.maxRoundTripMs()) {

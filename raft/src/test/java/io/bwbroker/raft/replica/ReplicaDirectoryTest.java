@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,9 @@ class ReplicaDirectoryTest {
     Path runDirectory;
 
     private static final class UnconnectedTransport implements GroupTransport, NetworkProbe {
+        @Override
+        public void setMembership(Membership membership) {}
+
         @Override
         public int getNeighbourCount() {
             return 0;
@@ -100,8 +104,10 @@ class ReplicaDirectoryTest {
 
     private Role getRoleAtStart(int memberCount) {
         ReplicaEnvironment environment = new ReplicaEnvironment(
-                memberCount,
-                0,
+                new GroupMembers(
+                        Membership.ofVoters(
+                                0, List.of("a", "b", "c", "d", "e", "f", "g").subList(0, memberCount)),
+                        "a"),
                 new UnconnectedTransport(),
                 new UnconnectedTransport(),
                 System::nanoTime,

@@ -14,9 +14,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 
 /**
  * Stores each entry as a row, and checks the {@link StateMachine} contract and that all members agree with one shared
@@ -30,6 +32,14 @@ final class HistoryStateMachine implements StateMachine {
         long nextValue = 1;
         private final Map<SimulatedDisk, List<Long>> appliedValuesByDisk = new HashMap<>();
         private boolean forkAllowed;
+
+        /** The target members from each applied count on. */
+        private final NavigableMap<Integer, List<String>> targetsByCount = new TreeMap<>();
+
+        /** Makes the next entry that the group applies carry {@code nodeIds}, as a change of the configuration does. */
+        void setTargetMembers(List<String> nodeIds) {
+            targetsByCount.put(appliedValues.size() + 1, List.copyOf(nodeIds));
+        }
 
         /**
          * Lets the members' entries differ, for a fault that makes the group lose some. Each member must still keep the
@@ -54,6 +64,7 @@ final class HistoryStateMachine implements StateMachine {
     private final KeyValueStore store;
     private final List<Long> localValues;
     private final Queue<Long> proposedValues = new ArrayDeque<>();
+    private Runnable stateListener = () -> {};
     private int appliedCount;
     private int restoreCount;
     private boolean leading;
@@ -66,6 +77,17 @@ final class HistoryStateMachine implements StateMachine {
         this.history = history;
         this.store = store;
         localValues = history.getAppliedValues(disk);
+    }
+
+    /** Returns the target members in this member's state. */
+    List<String> getTargetMembers() {
+        Map.Entry<Integer, List<String>> target = history.targetsByCount.floorEntry(appliedCount);
+        return target == null ? List.of() : target.getValue();
+    }
+
+    /** {@code listener} runs whenever the state changes. */
+    void setStateListener(Runnable listener) {
+        stateListener = listener;
     }
 
     int getAppliedCount() {
@@ -112,6 +134,7 @@ final class HistoryStateMachine implements StateMachine {
         }
         appliedCount = values.size();
         restoreCount++;
+        stateListener.run();
     }
 
     @Override
@@ -125,6 +148,7 @@ final class HistoryStateMachine implements StateMachine {
         }
         recordValue(localValues, appliedCount, value);
         store.insert(createKey(appliedCount++), Int64Value.of(value));
+        stateListener.run();
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.bwbroker.simulation.replication;
 
 import io.bwbroker.core.api.StateMachine;
+import io.bwbroker.raft.replica.GroupMembers;
+import io.bwbroker.raft.replica.Membership;
 import io.bwbroker.raft.replica.RaftReplica;
 import io.bwbroker.raft.replica.Replica;
 import io.bwbroker.raft.replica.ReplicaEnvironment;
@@ -14,6 +16,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One Raft group of production {@link RaftReplica}s on simulated disks and sockets. Given the same seed and the same
@@ -32,6 +35,10 @@ public final class SimulatedGroup<M extends StateMachine> {
         SimulatedDisk disk = new SimulatedDisk();
         final SimulatedRollbackEvidence rollbackEvidence = new SimulatedRollbackEvidence();
         final BitSet cutNeighbours = new BitSet();
+        String nodeId;
+        /** As in the node's file. */
+        Membership configured;
+
         SimulatedProbe probe;
         SimulatedProcess process;
         M stateMachine;
@@ -45,7 +52,7 @@ public final class SimulatedGroup<M extends StateMachine> {
     private final Function<SimulatedProcess, M> stateMachineFactory;
     private final SimulatedNetwork network;
     private int processorLoadPercent;
-    private List<Integer> preferredLeaders = List.of();
+    private List<String> preferredLeaders = List.of();
     private final List<Member> members = new ArrayList<>();
 
     public SimulatedGroup(
@@ -58,13 +65,37 @@ public final class SimulatedGroup<M extends StateMachine> {
         this.random = new Random(seed);
         this.options = options;
         this.stateMachineFactory = stateMachineFactory;
-        network = new SimulatedNetwork(memberCount, scheduler, random);
+        network = new SimulatedNetwork(Membership.MAX_MEMBER_COUNT, scheduler, random);
+        Membership first = Membership.ofVoters(
+                0,
+                IntStream.range(0, memberCount)
+                        .mapToObj(index -> "node-" + index)
+                        .toList());
         for (int index = 0; index < memberCount; index++) {
             members.add(new Member());
+            configureMember(index, first.getNodeId(index), first);
             RaftReplica.initializeMetadata(members.get(index).disk);
         }
     }
 
+    /** Writes the file that the machine at {@code index} reads at its next start. */
+    void configureMember(int index, String nodeId, Membership configured) {
+        if (index == members.size()) {
+            members.add(new Member());
+        }
+        members.get(index).nodeId = nodeId;
+        members.get(index).configured = configured;
+    }
+
+    String getNodeId(int index) {
+        return members.get(index).nodeId;
+    }
+
+    Membership getConfiguredMembership(int index) {
+        return members.get(index).configured;
+    }
+
+    /** Counts the machines of removed members too. */
     public int getMemberCount() {
         return members.size();
     }
@@ -133,9 +164,8 @@ public final class SimulatedGroup<M extends StateMachine> {
                 member.cutNeighbours, () -> getStatus(index).role() == Replica.Role.LEADER, network, index);
         member.stateMachine = stateMachineFactory.apply(process);
         ReplicaEnvironment environment = new ReplicaEnvironment(
-                members.size(),
-                index,
-                network.attachProcess(process),
+                new GroupMembers(member.configured, member.nodeId),
+                network.attachProcess(process, member.nodeId),
                 member.probe,
                 scheduler::getNowNanos,
                 process::getWallClockMs,
@@ -257,7 +287,7 @@ public final class SimulatedGroup<M extends StateMachine> {
     }
 
     void setPreferredLeaders(Integer... memberIndexes) {
-        preferredLeaders = List.of(memberIndexes);
+        preferredLeaders = Stream.of(memberIndexes).map(this::getNodeId).toList();
         for (Member member : members) {
             if (member.process != null) {
                 ((RaftReplica) member.process.getReplica()).setPreferredLeaders(preferredLeaders);

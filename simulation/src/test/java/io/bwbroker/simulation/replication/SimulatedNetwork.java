@@ -1,6 +1,7 @@
 package io.bwbroker.simulation.replication;
 
 import io.bwbroker.raft.replica.GroupTransport;
+import io.bwbroker.raft.replica.Membership;
 import io.bwbroker.raft.replica.NetworkProbe.SendCounters;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -98,8 +99,8 @@ final class SimulatedNetwork {
                 || (socket != null && socket.retransmitTimeNanos > scheduler.getNowNanos());
     }
 
-    GroupTransport attachProcess(SimulatedProcess process) {
-        Endpoint endpoint = new Endpoint(process);
+    GroupTransport attachProcess(SimulatedProcess process, String nodeId) {
+        Endpoint endpoint = new Endpoint(process, nodeId);
         endpoints[process.getIndex()] = endpoint;
         for (Endpoint peer : endpoints) {
             if (peer != null && peer != endpoint) {
@@ -127,6 +128,8 @@ final class SimulatedNetwork {
             Socket existing = first.sockets[secondIndex];
             if (!first.process.isRunning()
                     || !second.process.isRunning()
+                    || !first.accepts(second)
+                    || !second.accepts(first)
                     || (existing != null && existing.peer.isOpen())) {
                 return;
             }
@@ -150,10 +153,31 @@ final class SimulatedNetwork {
         /** The sockets that the listener knows of, which lag behind {@code sockets} until the state thread runs. */
         final Socket[] announcedSockets = new Socket[endpoints.length];
 
+        final String nodeId;
+        Membership membership;
         Listener listener;
 
-        Endpoint(SimulatedProcess process) {
+        Endpoint(SimulatedProcess process, String nodeId) {
             this.process = process;
+            this.nodeId = nodeId;
+        }
+
+        boolean accepts(Endpoint peer) {
+            return membership.getNodeId(peer.process.getIndex()).equals(peer.nodeId);
+        }
+
+        @Override
+        public void setMembership(Membership current) {
+            Membership previous = membership;
+            membership = current;
+            for (int index = 0; previous != null && index < endpoints.length; index++) {
+                if (!previous.getNodeId(index).equals(current.getNodeId(index))) {
+                    reconnect(index);
+                    if (endpoints[index] != null && endpoints[index] != this) {
+                        scheduleConnect(this, endpoints[index]);
+                    }
+                }
+            }
         }
 
         @Override

@@ -23,6 +23,11 @@ public record DomainDirectory(Path path) {
         return path.resolve("nodes").resolve(nodeId);
     }
 
+    /** Has the former directory of a node that has been removed. */
+    public Path getRemovedNodeDirectory(String nodeId) {
+        return path.resolve("removed-nodes").resolve(nodeId);
+    }
+
     public Path getConfigFile(String nodeId) {
         return getNodeDirectory(nodeId).resolve("node.json");
     }

@@ -11,6 +11,7 @@ import io.bwbroker.proto.Credential;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.NodeAddress;
+import io.bwbroker.raft.replica.Membership;
 import io.bwbroker.raft.replica.ReplicaDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -108,18 +109,36 @@ public final class DomainWriter {
     }
 
     private NodeConfig createNodeConfig(NodeConfig.Member member, @Nullable Path dataRoot) {
-        return new NodeConfig(
-                NodeConfig.FORMAT_VERSION,
+        return createNodeConfig(
                 domainId,
                 member.id(),
                 members,
-                null,
+                NodeConfig.createFirstMembership(members),
                 dataRoot == null ? Path.of("data") : dataRoot.toAbsolutePath().resolve(member.id()),
+                delaysByNode.getOrDefault(member.id(), Map.of()));
+    }
+
+    /** Returns a configuration whose other paths are relative to the node's directory. */
+    public static NodeConfig createNodeConfig(
+            String domainId,
+            String nodeId,
+            List<NodeConfig.Member> members,
+            Membership membership,
+            Path dataDirectory,
+            Map<String, Long> emulatedDelaysUs) {
+        return new NodeConfig(
+                NodeConfig.FORMAT_VERSION,
+                domainId,
+                nodeId,
+                members,
+                membership,
+                null,
+                dataDirectory,
                 Path.of("node.pid"),
                 Path.of(DomainDirectory.CA_FILE_NAME),
                 Path.of("node.pem"),
                 Path.of("node.key"),
                 Path.of("bootstrap.json"),
-                delaysByNode.getOrDefault(member.id(), Map.of()));
+                emulatedDelaysUs);
     }
 }

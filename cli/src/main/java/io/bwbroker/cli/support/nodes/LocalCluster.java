@@ -30,6 +30,8 @@ public final class LocalCluster implements AutoCloseable {
     private static final long LEADER_POLL_INTERVAL_MS = 50;
 
     private final ClusterDirectory directory;
+    private final NodeJvm jvm;
+    private final Optional<NodeImage> image;
     private final ClusterManifest manifest;
 
     /** The content of the file from which {@code manifest} was derived. */
@@ -63,8 +65,8 @@ public final class LocalCluster implements AutoCloseable {
         List<Domain> storedDomains = storedManifest.domains();
         int nodeCount =
                 storedDomains.stream().mapToInt(domain -> domain.nodes().size()).sum();
-        NodeJvm jvm = new NodeJvm(installation, nodeCount);
-        Optional<NodeImage> image = NodeImage.select(installation, nodeCount);
+        jvm = new NodeJvm(installation, nodeCount);
+        image = NodeImage.select(installation, nodeCount);
         for (Domain stored : storedDomains) {
             Domain domain = new Domain(
                     stored.id(),
@@ -73,7 +75,7 @@ public final class LocalCluster implements AutoCloseable {
                     stored.customerTokens(),
                     stored.sites(),
                     stored.nodes().stream()
-                            .map(node -> directory.describeNode(stored.id(), node.id(), jvm, image.orElse(null)))
+                            .map(node -> describeNode(stored.id(), node.id()))
                             .toList());
             domains.add(domain);
             probesByDomain.put(domain.id(), new DomainProbe(directory, domain));
@@ -110,6 +112,11 @@ public final class LocalCluster implements AutoCloseable {
 
     public Domain getDomain(String domainId) {
         return getProbe(domainId).getDomain();
+    }
+
+    /** Derives the manifest entry of a node from its file. The manifest need not have the node yet. */
+    public Node describeNode(String domainId, String nodeId) {
+        return directory.describeNode(domainId, nodeId, jvm, image.orElse(null));
     }
 
     public List<Node> listNodes() {
