@@ -3,6 +3,7 @@
     OLD_LAUNCHER=CHECKOUT/bwbroker scripts/check-acceptance acceptance.rolling_upgrade
 """
 
+import json
 import os
 import time
 from signal import SIGKILL, SIGTERM, Signals
@@ -263,6 +264,12 @@ class MixedReleaseRouteTest(test_data_loss.DataLossTestCase):
         self.assertEqual((backup["outcome"], backup["path"]), ("confirmed", ["a-b", "b-c"]))
         self.assertNotIn("delay_us", backup)
         self.assertEqual(limited_backup["refusal"]["reason"], "no_route")
+
+        trace = json.loads(
+            self.cluster.run_command("get", "a/jelvane/backup", "--customer", "jelvane", "--trace", "--json").stdout
+        )["trace"]
+        hops = trace["attempts"][-1]["hops"]
+        self.assertEqual([hop["domain"] for hop in hops if "duration_ms" not in hop], ["b", "c"])
 
         # The imported file has the serial of the complete descriptor.
         signal_nodes(self.cluster.list_nodes("b"), SIGTERM)

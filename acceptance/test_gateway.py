@@ -89,6 +89,7 @@ class RoutingTest(GatewayTestCase):
                 (200, "GET", f"feeds/{feed_id}/revisions/r", None),
                 (201, "PUT", f"groups/{feed_id}-2", {"revisions": [{"feed_id": feed_id, "mbps": 9}]}),
                 (200, "GET", f"feeds/{feed_id}/refund", None),
+                (200, "GET", f"reservations/{feed_id}/trace", None),
                 (200, "DELETE", f"feeds/{feed_id}", None),
             ):
                 self.assert_answer(status, method, path, body, gateway)

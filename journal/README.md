@@ -84,6 +84,7 @@
 - [What limits a kickoff on one machine](decisions/roofline.md)
 - [CPU per setup at ten times the domains or reservations](decisions/scaling.md)
 - [Authenticated metrics](decisions/metrics.md)
+- [Traces of setups](decisions/setup-traces.md)
 - [Pacing of log entries](decisions/pacing.md)
 - [Pacing by processor pressure](decisions/pressure-pacing.md)
 - [One time budget for a setup's three rounds](decisions/request-deadlines.md)

@@ -107,6 +107,22 @@ paths:
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/reservations/{request_id}/trace:
+    parameters: [{$ref: "#/components/parameters/RequestId"}]
+    get:
+      operationId: getSetupTrace
+      tags: [customer]
+      summary: Get where a recent setup has spent its time
+      responses:
+        "200":
+          description: The trace. The origin waits up to 2 s for the times of the other domains.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SetupTrace"}}}
+        "404":
+          description: It is not among the last 10,000 or so setups that the origin's leader has begun.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/groups/{group_id}:
     parameters: [{$ref: "#/components/parameters/GroupId"}]
     put:
@@ -1670,6 +1686,39 @@ components:
       properties:
         credit_micros: {type: integer, format: int64}
         credit_micros_by_domain: {type: object, additionalProperties: {type: integer, format: int64}}
+    SetupTrace:
+      type: object
+      additionalProperties: true
+      required: [finished, total_ms, queue_ms, attempt_count, attempts]
+      properties:
+        finished: {type: boolean}
+        total_ms: {type: integer, format: int64, description: "From the call's arrival at the leader until the outcome, or until now."}
+        queue_ms: {type: integer, format: int64, description: Until the origin recorded the request.}
+        attempt_count: {type: integer, format: int32}
+        attempts: {type: array, items: {$ref: "#/components/schemas/TracedAttempt"}, description: The first eight and the last eight.}
+    TracedAttempt:
+      type: object
+      additionalProperties: true
+      required: [type, start_ms, duration_ms, result, hops, unknown_ms]
+      properties:
+        type: {type: string, enum: [hold, probe, quote], description: A probe or a quote checks a route without holding it.}
+        start_ms: {type: integer, format: int64}
+        duration_ms: {type: integer, format: int64, description: The sum of the hops and unknown_ms.}
+        result: {type: string, enum: [committed, held, clear, refused, busy, overloaded, unreachable, unanswered]}
+        hops: {type: array, items: {$ref: "#/components/schemas/TracedHop"}, description: As far as the attempt may have come.}
+        unknown_ms: {type: integer, format: int64, description: "The time of the unknown hops, and of the way back from them."}
+    TracedHop:
+      type: object
+      additionalProperties: true
+      required: [domain, duration_ms]
+      properties:
+        domain: {type: string}
+        duration_ms:
+          type: [integer, "null"]
+          format: int64
+          description: |
+            From each signal's departure toward the domain until that has sent the next, by the domains' own word. The origin's includes
+            the wait for the rest of a group. Null from the first domain that is down, runs the previous release or has forgotten the attempt.
     Alternatives:
       type: object
       additionalProperties: true

@@ -121,6 +121,11 @@ public final class BrokerClient implements AutoCloseable {
         return send(HttpCall.get(createPath(requestId) + "/refund"), Refund.class);
     }
 
+    /** Returns where the setup has spent its time, unless the origin no longer knows. */
+    public Optional<SetupTrace> getSetupTrace(String requestId) {
+        return find(createPath(requestId) + "/trace", SetupTrace.class);
+    }
+
     /** Reserves {@code duration} after {@code extendedRequestId} or its latest extension, as {@code requestId}. */
     public Reservation extend(String requestId, String extendedRequestId, Duration duration) {
         return reserve(

@@ -39,7 +39,7 @@ class ArchitectureTest {
     private static final List<String> LAYERS = List.of("""
             core.api core.model.names core.model.codec core.model.store core.model.calendar core.model.routing core.model.tariff
                 core.model.ledger core.model.feed core.admission core.config core.state core.migration core.signalling
-                core.origin.flow core.origin.routing core.origin.feeds core.origin.requests core.origin.attempts core.origin.negotiation
+                core.origin.flow core.origin.traces core.origin.routing core.origin.feeds core.origin.requests core.origin.attempts core.origin.negotiation
                 core.origin.releases core.origin.transactions core.origin.reroutes core.origin.calls core.origin.rebuild core.origin
                 core.disruption core.witness core.recovery core.directory core.broker core.broker.warmup
             raft.storage raft.log raft.replica

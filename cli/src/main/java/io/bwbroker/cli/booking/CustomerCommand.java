@@ -95,6 +95,10 @@ abstract class CustomerCommand implements Callable<Integer> {
         } else {
             createPrinter(federation, output).print(reservation);
         }
+        return getExitCode(reservation);
+    }
+
+    static int getExitCode(Reservation reservation) {
         return switch (reservation.outcome()) {
             case CONFIRMED -> 0;
             case REFUSED -> 1;

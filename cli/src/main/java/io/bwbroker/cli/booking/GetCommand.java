@@ -7,9 +7,10 @@ import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.Feed;
 import io.bwbroker.client.Json;
 import io.bwbroker.client.Reservation;
+import io.bwbroker.client.SetupTrace;
 import java.io.PrintWriter;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -19,6 +20,9 @@ public final class GetCommand extends CustomerCommand {
     @Parameters(paramLabel = "ID", description = REFERENCE_DESCRIPTION)
     private String id = "";
 
+    @Option(names = "--trace", description = "Also show where a recent setup has spent its time.")
+    private boolean traced;
+
     @Override
     int run(FederationClient federation, PrintWriter output) {
         Reference reference = createResolver(federation).resolveReference(id);
@@ -27,22 +31,34 @@ public final class GetCommand extends CustomerCommand {
         Feed feed = reservation.isConfirmed()
                 ? origin.getFeed(reference.requestId()).orElse(null)
                 : null;
-        if (feed == null) {
-            return printReservation(federation, reservation, output);
+        SetupTrace trace = traced ? origin.getSetupTrace(reference.requestId()).orElse(null) : null;
+        if (traced && trace == null) {
+            printWarning(reference.origin() + " has no trace of this setup: it is too old, or the leader has changed");
         }
         if (json) {
-            output.println(Json.MAPPER
-                    .<ObjectNode>valueToTree(reservation)
-                    .<ObjectNode>set("feed", Json.MAPPER.valueToTree(feed)));
-            return 0;
+            ObjectNode document = Json.MAPPER.valueToTree(reservation);
+            if (feed != null) {
+                document.set("feed", Json.MAPPER.valueToTree(feed));
+            }
+            if (trace != null) {
+                document.set("trace", Json.MAPPER.valueToTree(trace));
+            }
+            output.println(document);
+            return getExitCode(reservation);
         }
         ReservationPrinter printer = createPrinter(federation, output);
-        printer.print(feed);
-        Stream.concat(
-                        Stream.of(reservation),
-                        feed.reservations().stream()
-                                .filter(part -> !part.requestId().equals(reservation.requestId())))
-                .forEach(printer::print);
-        return 0;
+        if (feed == null) {
+            printer.print(reservation);
+        } else {
+            printer.print(feed);
+            printer.print(reservation);
+            feed.reservations().stream()
+                    .filter(part -> !part.requestId().equals(reservation.requestId()))
+                    .forEach(printer::print);
+        }
+        if (trace != null) {
+            TracePrinter.printTrace(trace, output);
+        }
+        return getExitCode(reservation);
     }
 }

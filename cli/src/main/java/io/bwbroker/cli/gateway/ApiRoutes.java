@@ -28,6 +28,7 @@ final class ApiRoutes {
         addRoute("PUT", "reservations/ID", router::sendReservation);
         addRoute("GET DELETE", "(?:reservations|feeds)/ID", router::sendById);
         addRoute("GET", "(?:reservations|feeds)/ID/refund", router::sendById);
+        addRoute("GET", "reservations/ID/trace", router::sendById);
         addRoute("POST", "feeds/ID/quotes", router::sendById);
         addRoute("PUT GET", "feeds/ID/revisions/ID", router::sendById);
         addRoute("PUT", "groups/ID", (call, _) -> router.sendGroup(call));

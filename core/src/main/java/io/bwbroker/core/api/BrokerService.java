@@ -30,6 +30,9 @@ public interface BrokerService {
 
     void getReservation(String customer, String requestId, Consumer<Reply<Reservation>> callback);
 
+    /** Fails with {@code NOT_FOUND} unless this leader has recently begun the setup. */
+    void traceSetup(String customer, String requestId, Consumer<Reply<SetupTrace>> callback);
+
     /** Replies with a {@code RELEASED} reservation, or after 5 s with one that has {@code release_pending} set. */
     void release(String customer, String requestId, Consumer<Reply<Reservation>> callback);
 

@@ -11,6 +11,7 @@ import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.api.ResumeOptions;
 import io.bwbroker.core.api.SecretReport;
+import io.bwbroker.core.api.SetupTrace;
 import io.bwbroker.core.api.StateMachine;
 import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.core.api.WitnessReport;
@@ -30,6 +31,7 @@ import io.bwbroker.core.origin.calls.GroupHandler;
 import io.bwbroker.core.origin.flow.PendingCalls;
 import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.origin.reroutes.RiskGroupMonitor;
+import io.bwbroker.core.origin.traces.SetupTracer;
 import io.bwbroker.core.recovery.CallGuard;
 import io.bwbroker.core.recovery.RecoveryManager;
 import io.bwbroker.core.recovery.RecoveryPhase;
@@ -89,6 +91,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             CustomerHandler customers,
             GroupHandler groups,
             FeedHandler feedHandler,
+            SetupTracer tracer,
             OperatorHandler operators,
             RiskGroupMonitor riskGroups,
             NoticeSender notices,
@@ -246,6 +249,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 customers,
                 groups,
                 origin.getFeedHandler(),
+                origin.createSetupTracer(),
                 new OperatorHandler(
                         state,
                         log,
@@ -335,6 +339,8 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                     || signal.getType() == Signal.Type.NOTED
                     || signal.getType() == Signal.Type.VERIFY) {
                 leader.notices.onSignal(neighbourId, signal);
+            } else if (signal.hasTrace()) {
+                leader.participant.getTraceRelay().onMessage(neighbourId, signal.getTrace());
             } else if (signal.hasMarker()) {
                 leader.participant.onMarker(neighbourId, signal.getMarker());
             } else if (signal.getBorderMessage().isEmpty()) {
@@ -384,6 +390,14 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             call.awaitDepositIf(Deposits::isDeposited);
             leader.customers.getReservation(customer, requestId, call);
         });
+    }
+
+    @Override
+    public void traceSetup(String customer, String requestId, Consumer<Reply<SetupTrace>> callback) {
+        handleCustomerCall(
+                RecoveryPhase.COLLECTED,
+                callback,
+                (leader, call) -> leader.tracer.traceSetup(customer, requestId, call));
     }
 
     @Override

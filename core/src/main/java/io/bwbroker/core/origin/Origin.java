@@ -27,6 +27,7 @@ import io.bwbroker.core.origin.reroutes.DisruptionRecorder;
 import io.bwbroker.core.origin.reroutes.Rerouter;
 import io.bwbroker.core.origin.reroutes.RiskGroupMonitor;
 import io.bwbroker.core.origin.reroutes.TerminationRecorder;
+import io.bwbroker.core.origin.traces.SetupTracer;
 import io.bwbroker.core.origin.transactions.OpenOperations;
 import io.bwbroker.core.origin.transactions.Resumer;
 import io.bwbroker.core.origin.transactions.Transaction;
@@ -183,6 +184,11 @@ public final class Origin implements OriginListener, Releases.Resumption {
 
     public FeedHandler getFeedHandler() {
         return feedHandler;
+    }
+
+    public SetupTracer createSetupTracer() {
+        return new SetupTracer(
+                log.getTerm(), reader.scheduler(), attempts.getRecentSetups(), participant.getTraceRelay());
     }
 
     public ReservationRebuilder createReservationRebuilder() {

@@ -55,6 +55,7 @@ public final class Participant implements NeighbourListener {
     private final StallMonitor stalls;
     private final SignalPrefetcher prefetcher;
     private final MarkerRelay markers;
+    private final TraceRelay traces;
 
     private Consumer<LocalAttempt> abortedListener = _ -> {};
     private Consumer<LocalAttempt> releasedListener = _ -> {};
@@ -127,6 +128,7 @@ public final class Participant implements NeighbourListener {
         PathMonitor pathMonitor = scheduler.getOutbox().getPathMonitor();
         markers = new MarkerRelay(domainId, log, environment, sender, featureLevels, prefetcher, pathMonitor);
         pathMonitor.setTransport(markers);
+        traces = new TraceRelay(domainId, environment, sender, featureLevels);
         for (LoggedHold hold : state.getHolds().getLoggedHolds()) {
             LocalAttempt local =
                     new LocalAttempt(hold.getAttempt(), hold.getExtension().getContext());
@@ -137,6 +139,10 @@ public final class Participant implements NeighbourListener {
 
     public FeatureLevels getFeatureLevels() {
         return featureLevels;
+    }
+
+    public TraceRelay getTraceRelay() {
+        return traces;
     }
 
     /** Returns the undecided attempts that originate here. */

@@ -34,6 +34,7 @@ final class SignalSender {
     private final OriginListener origin;
     private final long leadershipStartMs;
     private final RelayedSignals relayedSignals;
+    private final SentSignals sentSignals;
     private final Set<String> connectedNeighbours = new HashSet<>();
     private final Map<String, Long> disconnectionTimesMs = new HashMap<>();
 
@@ -46,7 +47,12 @@ final class SignalSender {
         this.environment = environment;
         this.origin = origin;
         this.relayedSignals = new RelayedSignals(scheduler.getOutbox(), environment);
+        this.sentSignals = new SentSignals(scheduler);
         this.leadershipStartMs = environment.getMonotonicMs();
+    }
+
+    SentSignals getSentSignals() {
+        return sentSignals;
     }
 
     static Signal.Builder createSignal(Signal.Type type, LocalAttempt local) {
@@ -118,8 +124,17 @@ final class SignalSender {
         sendUpstream(local, AttemptSignal.fromMessage(signal));
     }
 
-    /** {@code signal} evaluates to an {@link AttemptSignal}. */
-    void sendUpstream(LocalAttempt local, PeerSignal signal) {
+    void sendUpstream(LocalAttempt local, AttemptSignal signal) {
+        sendUpstream(local, signal.type(), signal);
+    }
+
+    void sendUpstream(LocalAttempt local, Vote vote) {
+        sendUpstream(local, Signal.Type.HELD, vote);
+    }
+
+    /** {@code signal} evaluates to an {@link AttemptSignal} of {@code type}. */
+    private void sendUpstream(LocalAttempt local, Signal.Type type, PeerSignal signal) {
+        sentSignals.addSignal(local, type);
         relayedSignals.markAnswered(local);
         if (local.isOrigin()) {
             scheduler.enqueue(() -> origin.onUpstreamSignal((AttemptSignal) signal.evaluate()));
@@ -130,6 +145,7 @@ final class SignalSender {
 
     /** Sends a {@code HOLD} or {@code COMMIT}. This domain is not the last. */
     void sendDownstream(LocalAttempt local, AttemptSignal signal) {
+        sentSignals.addSignal(local, signal.type());
         environment.sendSignal(local.getDownstreamDomain(), signal);
     }
 
@@ -137,6 +153,7 @@ final class SignalSender {
     void sendDownstream(LocalAttempt local, Signal.Builder signal) {
         if (!local.isLast()) {
             Signal built = signal.build();
+            sentSignals.addSignal(local, built.getType());
             if (!local.isOrigin() && RelayedSignals.isKept(built.getType())) {
                 relayedSignals.sendSignal(local, built);
             } else {

@@ -5,9 +5,11 @@ import static io.bwbroker.node.http.Route.Access.CUSTOMER;
 import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.api.SetupTrace;
 import io.bwbroker.node.documents.DocumentContext;
 import io.bwbroker.node.documents.ReservationDocuments;
 import io.bwbroker.node.documents.ReservationRequests;
+import io.bwbroker.node.documents.TraceDocuments;
 import io.bwbroker.node.http.ApiCall;
 import io.bwbroker.node.http.ApiCounters;
 import io.bwbroker.node.http.Route;
@@ -61,6 +63,8 @@ public final class ReservationRoutes {
         routes.add(new Route("GET", "/v1/feeds", CUSTOMER, call -> listPage(call, ReservationPage.Kind.FEEDS))
                 .withQueryParameters("after", "limit", "state", "source", "destination", "label", "from", "to"));
         routes.add(new Route("GET", RESERVATION_PATTERN + "/refund", CUSTOMER, this::getRefund));
+        routes.add(new Route("GET", RESERVATION_PATTERN + "/trace", CUSTOMER, this::getTrace)
+                .withPriority(Route.Priority.LOW));
         routes.add(
                 Route.createWithParser("PUT", GROUP_PATTERN, CUSTOMER, ReservationRequests::parseGroup, this::putGroup)
                         .withMaxBodyBytes(MAX_BULK_BODY_BYTES));
@@ -106,6 +110,13 @@ public final class ReservationRoutes {
                 callback -> broker.quoteRelease(getCustomer(call), requestId, callback),
                 reservation ->
                         call.respondJson(200, json -> ReservationDocuments.writeCredits(json, List.of(reservation))));
+    }
+
+    private void getTrace(ApiCall call) {
+        String requestId = call.getParameter();
+        call.<SetupTrace>callBroker(
+                callback -> broker.traceSetup(getCustomer(call), requestId, callback),
+                trace -> call.respondJson(200, json -> TraceDocuments.writeTrace(json, trace)));
     }
 
     private void sendGroup(ApiCall call, int status, GroupStatus group) {

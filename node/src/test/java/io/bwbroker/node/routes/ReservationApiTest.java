@@ -74,6 +74,9 @@ class ReservationApiTest extends DomainFixture {
                 .isEqualTo(feed);
         assertThat(listValues(client.get("/v1/events?after=0").expectJson(200).get("events"), "feed_id"))
                 .containsOnly("m:1");
+        JsonNode trace = client.get("/v1/reservations/m:1:extra/trace").expectJson(200);
+        assertThat(listValues(trace.get("attempts"), "result")).endsWith("committed");
+        client.get("/v1/reservations/unknown/trace").expectJson(404);
         long creditMicros = client.get("/v1/feeds/m:1/refund")
                 .expectJson(200)
                 .get("credit_micros")

@@ -37,6 +37,10 @@ public record Envelope(String from, String to, Signal signal) {
         if (!signal.getBorderMessage().isEmpty()) {
             return "%s -> %s %s".formatted(from, to, parseBorderMessage().getKindCase());
         }
+        if (signal.hasTrace()) {
+            return "%s -> %s trace path=%s"
+                    .formatted(from, to, signal.getTrace().getDomainsList());
+        }
         if (signal.hasMarker()) {
             return "%s -> %s marker path=%s sentMs=%d"
                     .formatted(

@@ -25,6 +25,7 @@ public final class SignalNetwork {
     private Predicate<Envelope> interceptor = envelope -> false;
     private Predicate<Envelope> borderInterceptor = envelope -> false;
     private Predicate<Envelope> markerInterceptor = envelope -> false;
+    private Predicate<Envelope> traceInterceptor = envelope -> false;
     private UnaryOperator<Envelope> borderRewriter = UnaryOperator.identity();
     private final Map<String, Long> busyUntilUsByDomain = new HashMap<>();
     private final Map<String, Long> processingTimesUsByDomain = new HashMap<>();
@@ -48,6 +49,11 @@ public final class SignalNetwork {
     /** As {@link #setInterceptor}, for markers. */
     public void setMarkerInterceptor(Predicate<Envelope> newInterceptor) {
         markerInterceptor = newInterceptor;
+    }
+
+    /** As {@link #setInterceptor}, for the queries and answers of traces. */
+    public void setTraceInterceptor(Predicate<Envelope> newInterceptor) {
+        traceInterceptor = newInterceptor;
     }
 
     /** {@code newRewriter} replaces each border message on its way. The interceptor does not see those. */
@@ -97,11 +103,12 @@ public final class SignalNetwork {
         }
         federation.trace("%s sends %s", sender, envelope);
         scheduler.addToTrace(signal.getAttempt().hashCode() + signal.getTypeValue());
-        if (!signal.hasMarker()) {
+        if (!signal.hasMarker() && !signal.hasTrace()) {
             federation.runCheck(() -> federation.getObserver().onSignalSent(sender, envelope));
         }
         Conditions conditions = federation.getConditions();
-        if ((signal.hasMarker() ? markerInterceptor : interceptor).test(envelope)) {
+        if ((signal.hasTrace() ? traceInterceptor : signal.hasMarker() ? markerInterceptor : interceptor)
+                .test(envelope)) {
             federation.getFaults().recordFault(envelope.from(), to);
             return;
         }

@@ -3,6 +3,7 @@ package io.bwbroker.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
@@ -119,6 +120,24 @@ final class Scenario {
         int deposedIndex = getLeader(domainId).getIndex();
         failOver(domainId);
         federation.getDomain(domainId).crash(deposedIndex);
+    }
+
+    /** Makes {@code domainId} look like the previous release to its neighbours. */
+    void hideFeatureLevel(String domainId) {
+        federation.getNetwork().setBorderRewriter(envelope -> {
+            BorderMessage.Builder message = envelope.parseBorderMessage().toBuilder();
+            if (message.hasEvidence() && envelope.from().equals(domainId)) {
+                message.getEvidenceBuilder().clearFeatureLevel();
+            }
+            return new Envelope(
+                    envelope.from(),
+                    envelope.to(),
+                    envelope.signal().toBuilder()
+                            .setBorderMessage(message.build().toByteString())
+                            .build());
+        });
+        crashLeader(domainId);
+        runForMs(1_000);
     }
 
     void setClockOffsetMs(String domainId, long offsetMs) {

@@ -3,7 +3,6 @@ package io.bwbroker.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.Reply;
-import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.PathMarker;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
@@ -161,7 +160,7 @@ class SlowPathTest {
     @ParameterizedTest
     @ValueSource(strings = {"d1", "d2"})
     void repeatsByTimerTowardPreviousRelease(String oldDomainId) {
-        hideFeatureLevel(oldDomainId);
+        scenario.hideFeatureLevel(oldDomainId);
         List<Envelope> markers = new ArrayList<>();
         network.setMarkerInterceptor(envelope ->
                 envelope.from().equals(oldDomainId) || (envelope.to().equals(oldDomainId) && markers.add(envelope)));
@@ -176,7 +175,7 @@ class SlowPathTest {
 
     @Test
     void returnsMarkerOfNeighbourWhoseLevelWasLost() {
-        hideFeatureLevel("d0");
+        scenario.hideFeatureLevel("d0");
         scenario.dropTypes(Signal.Type.HOLD);
         ClientCall<Reservation> call = scenario.reserve("r", 1);
         scenario.dropTypes();
@@ -224,23 +223,6 @@ class SlowPathTest {
         deliverMarker(List.of("d0", "d1", "d2"));
         deliverMarker(List.of("d0", "d1", "unknown"));
         assertThat(receiverIds).containsExactly("d2", "d0");
-    }
-
-    private void hideFeatureLevel(String domainId) {
-        network.setBorderRewriter(envelope -> {
-            BorderMessage.Builder message = envelope.parseBorderMessage().toBuilder();
-            if (message.hasEvidence() && envelope.from().equals(domainId)) {
-                message.getEvidenceBuilder().clearFeatureLevel();
-            }
-            return new Envelope(
-                    envelope.from(),
-                    envelope.to(),
-                    envelope.signal().toBuilder()
-                            .setBorderMessage(message.build().toByteString())
-                            .build());
-        });
-        scenario.crashLeader(domainId);
-        scenario.runForMs(1_000);
     }
 
     private void deliverMarker(List<String> domains) {

@@ -2,6 +2,7 @@ package io.bwbroker.core.origin.attempts;
 
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.codec.AttemptKey;
+import io.bwbroker.core.origin.traces.RecentSetups;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.Reservation;
@@ -15,12 +16,14 @@ public final class Attempts {
     final Participant participant;
     private final String domainId;
     private final RecentDelays recentDelays = new RecentDelays();
+    private final RecentSetups recentSetups;
     private final Map<AttemptKey, Operation> operationsByAttempt = new HashMap<>();
 
     public Attempts(String domainId, Scheduler scheduler, Participant participant) {
         this.domainId = domainId;
         this.scheduler = scheduler;
         this.participant = participant;
+        this.recentSetups = new RecentSetups(scheduler);
     }
 
     public @Nullable Operation findOperation(AttemptKey attempt) {
@@ -38,6 +41,10 @@ public final class Attempts {
     /** {@code reservation} is decided. */
     public LocalAttempt parseAttempt(Reservation reservation) {
         return LocalAttempt.parseStored(reservation.getAttempt(), domainId);
+    }
+
+    public RecentSetups getRecentSetups() {
+        return recentSetups;
     }
 
     public RecentDelays getRecentDelays() {

@@ -273,7 +273,7 @@ public final class CustomerHandler {
         RouteSearch search = resolver.createRouteSearch(reservation);
         RequestQueue.Permit permit = flowControl.admitSetups(call, reservation, 1, retry);
         if (permit != null) {
-            Transaction transaction = transactions.createTransaction(null, List.of(reservation));
+            Transaction transaction = transactions.createTransaction(null, List.of(reservation), call.getStartMs());
             transaction.appendRequests();
             transaction.negotiateSingle(permit, search);
             transaction.getMembers().getFirst().addCall(call);

@@ -263,7 +263,7 @@ public record GroupHandler(
             if (permit == null) {
                 return;
             }
-            transactions.publishRequests(draft, group, members, permit);
+            transactions.publishRequests(draft, group, members, permit, call.getStartMs());
         }
         answerAfter(group, this::findPendingOperation, call);
     }

@@ -149,7 +149,7 @@ public final class PartialReleases {
                         .setGroupId(group.getGroupId())
                         .build());
             }
-            Transaction transaction = transactions.createTransaction(group.build(), members);
+            Transaction transaction = transactions.createTransaction(group.build(), members, call.getStartMs());
             transaction.appendRequests();
             transaction.queueGroupNegotiation();
             transaction

@@ -109,6 +109,11 @@ public final class PendingCalls {
             return open;
         }
 
+        /** Returns the monotonic time of the call's arrival. */
+        public long getStartMs() {
+            return startMs;
+        }
+
         long getAgeMs() {
             return scheduler.getMonotonicMs() - startMs;
         }

@@ -151,6 +151,8 @@ public abstract class Negotiation extends Operation {
     /** Handles a signal for an attempt that the subclass has created. */
     protected void onAttemptSignal(Signal signal) {}
 
+    void onAttemptCreated(LocalAttempt local, Signal.Type type) {}
+
     /** Ends the attempts that the subclass has created. */
     protected void abandonAttempts() {}
 
@@ -283,11 +285,11 @@ public abstract class Negotiation extends Operation {
 
     /** Starts a quote of the current route. No other attempt is in flight meanwhile. */
     protected final void sendQuote() {
-        quote = new OpenSignal(negotiations.attempts, createAttempt(), Signal.Type.QUOTE);
+        quote = new OpenSignal(negotiations.attempts, createAttempt(Signal.Type.QUOTE), Signal.Type.QUOTE);
     }
 
-    /** Returns a new attempt on the current route, whose signals come to this operation. */
-    final LocalAttempt createAttempt() {
+    /** Returns a new attempt on the current route, which begins with {@code type}, and whose signals come to this operation. */
+    final LocalAttempt createAttempt(Signal.Type type) {
         DecodedAttempt decoded = negotiations.createAttempt(reservation, route);
         AttemptContext context = claimsReserve
                 ? getAttemptContext().toBuilder().setChangesFeed(true).build()
@@ -300,6 +302,7 @@ public abstract class Negotiation extends Operation {
                                 .addAllDisruptions(listReplacedDisruptions())
                                 .build());
         negotiations.attempts.registerAttempt(local, this);
+        onAttemptCreated(local, type);
         permit.recordSend(route.domains());
         LocalAttempt complete = addReplacedAttempts(local);
         selector.recordAttempt(route, complete);

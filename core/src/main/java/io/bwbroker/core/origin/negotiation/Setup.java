@@ -89,6 +89,14 @@ public abstract class Setup extends Negotiation implements ProbeQueue.Prober {
     }
 
     @Override
+    final void onAttemptCreated(LocalAttempt local, Signal.Type type) {
+        negotiations
+                .attempts
+                .getRecentSetups()
+                .recordAttempt(reservation, local, type, getRoute().domains());
+    }
+
+    @Override
     protected void abandonAttempts() {
         abortHold();
         forgetProbe();
@@ -242,7 +250,7 @@ public abstract class Setup extends Negotiation implements ProbeQueue.Prober {
         forgetProbe();
         holdStartMs = negotiations.scheduler.getMonotonicMs();
         holdQueued = false;
-        LocalAttempt local = createAttempt();
+        LocalAttempt local = createAttempt(Signal.Type.HOLD);
         if (reservation.getRequest().hasReplaces()
                 && ReceiptSealer.estimateListBytes(local, reservation) > ReceiptSealer.MAX_LIST_BYTES) {
             negotiations.attempts.unregisterAttempt(local);
@@ -294,7 +302,7 @@ public abstract class Setup extends Negotiation implements ProbeQueue.Prober {
     @Override
     public final void openProbe() {
         probeQueued = false;
-        probe = new OpenSignal(negotiations.attempts, createAttempt(), Signal.Type.PROBE);
+        probe = new OpenSignal(negotiations.attempts, createAttempt(Signal.Type.PROBE), Signal.Type.PROBE);
     }
 
     private void forgetProbe() {

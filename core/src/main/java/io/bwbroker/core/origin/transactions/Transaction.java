@@ -697,6 +697,7 @@ public final class Transaction {
         }
         for (int i = 0; i < members.size(); i++) {
             transactions.removeMember(members.get(i));
+            transactions.attempts.getRecentSetups().recordEnd(members.get(i).reservation);
         }
         for (int i = 0; i < members.size(); i++) {
             Reservation outcome = members.get(i).reservation;

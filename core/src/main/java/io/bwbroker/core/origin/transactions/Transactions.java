@@ -99,9 +99,13 @@ public final class Transactions {
         return membersByKey.values();
     }
 
-    /** Registers {@code members}, without a record. {@code group} is null for a single request. */
-    public Transaction createTransaction(@Nullable Group group, List<Reservation> members) {
-        return new Transaction(this, group, members);
+    /** Registers {@code members}, without a record. {@code group} is null for a single request. {@code callStartMs} is monotonic. */
+    public Transaction createTransaction(@Nullable Group group, List<Reservation> members, long callStartMs) {
+        Transaction transaction = new Transaction(this, group, members);
+        for (int i = 0; i < members.size(); i++) {
+            attempts.getRecentSetups().recordStart(members.get(i), callStartMs, transaction.getStartMs());
+        }
+        return transaction;
     }
 
     public Transaction.@Nullable Member findMember(ByteString reservationKey) {
@@ -125,15 +129,16 @@ public final class Transactions {
 
     /** Records {@code members}, which are undecided, and negotiates them. {@code group} is null for a single request. */
     public Transaction startTransaction(@Nullable Group group, List<Reservation> members, RequestQueue.Permit permit) {
-        Transaction transaction = new Transaction(this, group, members);
+        Transaction transaction = createTransaction(group, members, scheduler.getMonotonicMs());
         transaction.appendRequests();
         transaction.negotiate(permit);
         return transaction;
     }
 
     /** As {@link #startTransaction}, for a group whose requests {@code draft} has staged. */
-    public void publishRequests(Draft draft, Group group, List<Reservation> members, RequestQueue.Permit permit) {
-        Transaction transaction = new Transaction(this, group, members);
+    public void publishRequests(
+            Draft draft, Group group, List<Reservation> members, RequestQueue.Permit permit, long callStartMs) {
+        Transaction transaction = createTransaction(group, members, callStartMs);
         draft.publish();
         transaction.negotiate(permit);
     }
