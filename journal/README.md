@@ -55,6 +55,7 @@
 - [Handing over from an impaired leader](decisions/leader-health.md)
 - [Several entries in flight between data centres](decisions/entries-in-flight.md)
 - [Preferred leaders, and a site that is cut off](decisions/preferred-leaders.md)
+- [Changing the members of a serving domain](decisions/membership.md)
 - [Where the time of a failover goes](decisions/failover-times.md)
 - [Restarts, packet loss and reused terms](decisions/failover-and-reused-terms.md)
 - [The Raft log on disk](decisions/log-storage.md)
