@@ -54,7 +54,7 @@ public final class PathMonitor {
         long waitStartMs;
 
         long roundTripMs;
-        /** The least round trip since {@link #sampleStartMs}. Markers that return together may all have met one pause. */
+        /** The least round trip since {@link #sampleStartMs}. Markers that were under way together may all have met one pause. */
         long sampleMs;
 
         long sampleStartMs = sentMs;
@@ -86,7 +86,7 @@ public final class PathMonitor {
 
         void recordRoundTrip(long markerSentMs, long nowMs) {
             roundTripMs = nowMs - markerSentMs;
-            if (nowMs - sampleStartMs >= SLOW_ROUND_TRIP_MS) {
+            if (markerSentMs >= sampleStartMs && nowMs - sampleStartMs >= SLOW_ROUND_TRIP_MS) {
                 standingRoundTripMs = sampleMs;
                 sampleMs = roundTripMs;
                 sampleStartMs = nowMs;
