@@ -256,7 +256,7 @@ final class RandomWorkload {
         }
     }
 
-    /** A request that was never recorded is new. Beside a dead carrier it may negotiate for a minute. */
+    /** A request that was never recorded is new, and gets the 10 s that the recorded ones had. Beside a dead carrier it may negotiate for a minute. */
     private <T> void checkRetryIsFinal(
             String originId,
             String requestId,
@@ -267,7 +267,8 @@ final class RandomWorkload {
             return;
         }
         String id = CheckedClient.getReservationId(originId, requestId);
-        int callCount = !deadIds.isEmpty() && model.getDomain(originId).findReservation(id) == null ? 13 : 1;
+        boolean isRecorded = model.getDomain(originId).findReservation(id) != null;
+        int callCount = isRecorded ? 1 : deadIds.isEmpty() ? 2 : 13;
         ClientCall<T> call;
         do {
             call = startCall.apply(federation.getDomain(originId).getLeader());
