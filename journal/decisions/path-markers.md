@@ -132,3 +132,9 @@ Two of the load seeds 161 to 260 still had holds after 4 minutes. We suspected t
 | Seeds that fail | | | 2, 0 |
 
 The three changes were not measured singly. The cost: beside a slow path, another one through the same neighbour replaces a lost marker after up to 4 s instead of 0.3, and its prices age.
+
+## One pause is no standing queue
+
+Seed 12638 left a group pending for over 10 s after the network had healed. Two markers, sent 1.5 s apart, had been delayed by 10 and 11 s. They returned more than a second apart, and so
+counted as two samples of a standing queue. The path then sent no marker for 40 s, and a lost `CLEAR` was not asked for again. A sample now begins only with a marker that was sent after the
+previous sample began. A real queue is therefore recognized one round trip later. Two separate pauses of 10 s in a row still look like one. `PathMonitorTest` has both cases.
