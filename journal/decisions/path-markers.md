@@ -136,5 +136,14 @@ The three changes were not measured singly. The cost: beside a slow path, anothe
 ## One pause is no standing queue
 
 Seed 12638 left a group pending for over 10 s after the network had healed. Two markers, sent 1.5 s apart, had been delayed by 10 and 11 s. They returned more than a second apart, and so
-counted as two samples of a standing queue. The path then sent no marker for 40 s, and a lost `CLEAR` was not asked for again. A sample now begins only with a marker that was sent after the
-previous sample began. A real queue is therefore recognized one round trip later. Two separate pauses of 10 s in a row still look like one. `PathMonitorTest` has both cases.
+counted as two samples of a standing queue. The path then sent no marker for 40 s, and a lost `CLEAR` was not asked for again.
+
+| Option | Load seeds that fail |
+| --- | --- |
+| A sample begins only with a marker that was sent after the previous sample began | 1 of 600 (seed 240). A reviewer pointed out that the table above had already rejected this. |
+| **The least of three samples instead of two** | 0 of 600 |
+
+Three markers in a row that faults delay by 10 s each still look like a queue. `PathMonitorTest` has both cases.
+
+Seed 3629 failed in the same run, because its check was wrong. A group of six was first recorded during the final retries, and its search took 5.8 s, while the check allowed one call of 5 s.
+A new request may now be pending once; a recorded one must still be final at once. A second reviewer found nothing weaker that is promised.

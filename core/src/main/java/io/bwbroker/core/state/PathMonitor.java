@@ -54,11 +54,12 @@ public final class PathMonitor {
         long waitStartMs;
 
         long roundTripMs;
-        /** The least round trip since {@link #sampleStartMs}. Markers that were under way together may all have met one pause. */
+        /** The least round trip since {@link #sampleStartMs}. Markers that return together may all have met one pause. */
         long sampleMs;
 
         long sampleStartMs = sentMs;
-        /** The lesser of the last two samples. */
+        long previousSampleMs;
+        /** The least of the last three samples. Faults delay two markers now and then. */
         long standingRoundTripMs;
 
         long queryMs;
@@ -86,8 +87,9 @@ public final class PathMonitor {
 
         void recordRoundTrip(long markerSentMs, long nowMs) {
             roundTripMs = nowMs - markerSentMs;
-            if (markerSentMs >= sampleStartMs && nowMs - sampleStartMs >= SLOW_ROUND_TRIP_MS) {
-                standingRoundTripMs = sampleMs;
+            if (nowMs - sampleStartMs >= SLOW_ROUND_TRIP_MS) {
+                standingRoundTripMs = Math.min(previousSampleMs, sampleMs);
+                previousSampleMs = sampleMs;
                 sampleMs = roundTripMs;
                 sampleStartMs = nowMs;
             }

@@ -24,7 +24,7 @@ class PathMonitorTest implements PathMonitor.Transport {
     }
 
     @Test
-    void markersThatMetOnePauseDoNotDelayTheNextOne() {
+    void twoLateMarkersDoNotDelayTheNextOne() {
         monitor.setTransport(this);
         long firstMs = requestMarker(100_000);
         long secondMs = requestMarker(102_000);
@@ -37,11 +37,11 @@ class PathMonitorTest implements PathMonitor.Transport {
     @Test
     void standingQueueDelaysTheNextMarker() {
         monitor.setTransport(this);
-        returnMarker(requestMarker(100_000), 111_000);
-        returnMarker(requestMarker(112_000), 123_000);
+        List<Long> sendTimesMs = List.of(requestMarker(100_000), requestMarker(103_000), requestMarker(107_000));
+        sendTimesMs.forEach(sentMs -> returnMarker(sentMs, sentMs + 11_000));
 
-        assertThat(requestMarker(140_000)).isEqualTo(112_000);
-        assertThat(requestMarker(156_000)).isEqualTo(156_000);
+        assertThat(requestMarker(140_000)).isEqualTo(107_000);
+        assertThat(requestMarker(151_000)).isEqualTo(151_000);
     }
 
     /** Returns the send time of the latest marker. */

@@ -256,7 +256,7 @@ final class RandomWorkload {
         }
     }
 
-    /** A request that was never recorded is new, and gets the 10 s that the recorded ones had. Beside a dead carrier it may negotiate for a minute. */
+    /** A request that was never recorded is new, and may be pending for one call. Beside a dead carrier it may negotiate for a minute. */
     private <T> void checkRetryIsFinal(
             String originId,
             String requestId,
@@ -273,7 +273,9 @@ final class RandomWorkload {
         do {
             call = startCall.apply(federation.getDomain(originId).getLeader());
             verify(scheduler.runUntil(call::isAnswered, 6_000), "the retry of %s got no answer", id);
-        } while (--callCount > 0 && !isFinal(call.getReply(), listReservations));
+        } while (--callCount > 0
+                && !isFinal(call.getReply(), listReservations)
+                && (!deadIds.isEmpty() || call.getReply() instanceof Reply.Success<T>));
         verify(isFinal(call.getReply(), listReservations), "the retry of %s got %s", id, call.getReply());
     }
 
