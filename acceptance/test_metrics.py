@@ -72,8 +72,9 @@ class MetricsTest(ClusterTestCase):
     def test_every_node_answers_only_operators_and_needs_no_leader(self):
         viewer_token, backup_token = self.create_token("viewer"), self.create_token("backup")
         for url in self.origin.urls:
-            text = self.origin.send_request("GET", PATH, viewer_token, url=url).text
-            self.assertIn('bwbroker_link_capacity_mbps{link="stadium"} 10000', text)
+            # A node shows its own state, and a follower that has just started may still lack the configuration.
+            line = 'bwbroker_link_capacity_mbps{link="stadium"} 10000'
+            wait_until(line, lambda: line in self.origin.send_request("GET", PATH, viewer_token, url=url).text)
             for token, expected_status in ((None, 401), ("unknown", 401), (self.token, 403), (backup_token, 403)):
                 self.assert_problem(self.origin.send_request("GET", PATH, token, url=url), expected_status)
             for token in (None, viewer_token):
