@@ -92,3 +92,8 @@ At full size, ten links failed 2 s into a kickoff of 30 s, with 2 million other 
 
 - `bench-audit` had booked its 5 million reservations, and was auditing them when its timeout expired. The time of each phase and the audit's memory are unknown.
 - `bench-long-life --calendar` had not finished booking when its timeout expired, so no restart, backup or restore was measured.
+
+## The sold-out search, later
+
+At `070c69cb`, on the idle development machine, a refusal among 300 domains took 19.9 ms of CPU time: **27.8 setups, above the limit of 10** (one run). The likely cause is `1a5f44c9`, which
+shares a refusal only with requests that reach its relays, and searches again for each refusal that it adopts. That was not confirmed by a run without it.
