@@ -35,6 +35,8 @@ final class ClusterOptions {
             description = "The first port; each node takes two (default: " + Placement.DEFAULT_BASE_PORT + ").")
     private @Nullable Integer basePort;
 
+    // The two delays let one machine show how a federation behaves across data centres and oceans. They are off by
+    // default because they only slow it down; turn them on to test or time distance. See journal/decisions/distance.md.
     @Option(
             names = "--node-delay-us",
             paramLabel = "N",
