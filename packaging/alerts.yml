@@ -27,6 +27,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Node {{ $labels.instance }} does not answer."
+      - alert: BwbrokerNodeIsolated
+        # Between its failed elections, an isolated node briefly follows its last leader again.
+        expr: avg_over_time(bwbroker_has_leader[5m]) < 0.6 and on (domain) bwbroker_is_leader == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.instance }} cannot reach the leader of its domain."
       - alert: BwbrokerNodeRecovering
         expr: bwbroker_recovering == 1
         for: 5m

@@ -13,6 +13,9 @@ tests:
       - {series: 'bwbroker_is_leader{domain="stalled", instance="s1"}', values: 1x10}
       - {series: 'bwbroker_oldest_hold_age_seconds{domain="stalled", instance="s1"}', values: 0+60x10}
       - {series: 'bwbroker_is_leader{domain="leaderless", instance="l1"}', values: 0x10}
+      - {series: 'bwbroker_has_leader{domain="leaderless", instance="l1"}', values: 0x10}
+      - {series: 'bwbroker_has_leader{domain="healthy", instance="h1"}', values: 1x10}
+      - {series: 'bwbroker_has_leader{domain="stalled", instance="s2"}', values: 0x8 1 0}
       - {series: 'up{job="bwbroker", domain="down", instance="d1"}', values: 0x10}
       - {series: 'bwbroker_neighbour_connected{domain="isolated", neighbour="x"}', values: 0x10}
       - {series: 'bwbroker_recovering{domain="recovering", instance="r1"}', values: 1x10}
@@ -73,6 +76,7 @@ tests:
           - {labels: '{alertname="BwbrokerNoLeader", domain="leaderless"}', value: 1}
           - {labels: '{alertname="BwbrokerNoLeader", domain="down"}', value: 1}
           - {labels: '{alertname="BwbrokerNodeDown", domain="down"}', value: 1}
+          - {labels: '{alertname="BwbrokerNodeIsolated", domain="stalled"}', value: 1}
           - {labels: '{alertname="BwbrokerNeighbourUnreachable", domain="isolated"}', value: 1}
           - {labels: '{alertname="BwbrokerNodeRecovering", domain="recovering"}', value: 1}
           - {labels: '{alertname="BwbrokerLiveReservationsNearLimit", domain="full"}', value: 1}
