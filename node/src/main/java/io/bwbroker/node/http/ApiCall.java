@@ -12,6 +12,7 @@ import io.bwbroker.proto.Credential;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -113,6 +114,10 @@ public final class ApiCall {
 
     public long getElapsedNanos() {
         return System.nanoTime() - startNanos;
+    }
+
+    public long getElapsedMs() {
+        return TimeUnit.NANOSECONDS.toMillis(getElapsedNanos());
     }
 
     public void respond(Response response) {

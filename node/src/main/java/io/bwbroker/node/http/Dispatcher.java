@@ -12,6 +12,7 @@ import io.bwbroker.node.http.transport.ClientExchange;
 import io.bwbroker.node.http.transport.ConnectionSet;
 import io.bwbroker.node.http.transport.Exchange;
 import io.bwbroker.node.http.transport.Response;
+import io.bwbroker.node.http.transport.TurnScheduler;
 import io.bwbroker.proto.Credential;
 import io.bwbroker.proto.DomainConfig;
 import io.netty.util.AsciiString;
@@ -61,6 +62,7 @@ public final class Dispatcher implements ConnectionSet.Handler {
     private final LeaderLocator leaderLocator;
     private final Forwarder forwarder;
     private final CallBudget budget;
+    private final TurnScheduler callScheduler;
     private final CallBudget encodingBudget = new CallBudget(MAX_ENCODING_KIB);
     private final Authenticator authenticator;
     private volatile PublishedView publishedView = new PublishedView(DomainConfig.getDefaultInstance(), null);
@@ -87,6 +89,7 @@ public final class Dispatcher implements ConnectionSet.Handler {
         this.forwarder = forwarder;
         this.authenticator = new Authenticator(
                 leaderLocator.getDomainId(), () -> broker.getLocalView().getTimeMs());
+        this.callScheduler = new TurnScheduler(threads.stateLoop());
         this.budget = new CallBudget(limits.maxCallCount());
     }
 
@@ -108,10 +111,27 @@ public final class Dispatcher implements ConnectionSet.Handler {
         if (match.route().access() == Access.PUBLIC) {
             admitCall(exchange, match, share).runHandler(Credential.getDefaultInstance());
         } else if (budget.hasCapacity(share.caller(), match.route().priority())) {
-            dispatchCall(admitCall(exchange, match, share), credential);
+            runInTurn(admitCall(exchange, match, share), credential);
         } else {
             exchange.respond(Problems.OVERLOADED);
         }
+    }
+
+    /**
+     * Reading a call is much cheaper than running it, so with a time slice for each, a backlog stands here. In a socket it could be neither
+     * timed nor shed, and its clients would add repetitions. See journal/decisions/overload.md.
+     */
+    private void runInTurn(ApiCall call, @Nullable Credential credential) {
+        if (callScheduler.tryRun(() -> dispatchCall(call, credential))) {
+            return;
+        }
+        callScheduler.queueTurn(call.getCaller(), () -> {
+            if (call.getElapsedMs() < limits.turnTimeoutMs() || call.getRoute().priority() == Route.Priority.HIGH) {
+                dispatchCall(call, findLocalCredential(call.getExchange()));
+            } else {
+                call.respond(Problems.OVERLOADED);
+            }
+        });
     }
 
     /** Any thread may call this method. */
@@ -167,8 +187,7 @@ public final class Dispatcher implements ConnectionSet.Handler {
 
     /** A node that is cut off answers at once, because the other nodes may be serving. */
     void holdCall(ApiCall call, Response failure) {
-        if (leaderLocator.isCutOff()
-                || TimeUnit.NANOSECONDS.toMillis(call.getElapsedNanos()) >= limits.leaderTimeoutMs()) {
+        if (leaderLocator.isCutOff() || call.getElapsedMs() >= limits.leaderTimeoutMs()) {
             call.respond(failure);
             return;
         }

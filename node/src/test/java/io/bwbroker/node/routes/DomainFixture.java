@@ -23,6 +23,7 @@ abstract class DomainFixture {
     long writeTimeoutMs = LONG_TIMEOUT_MS;
     long idleTimeoutMs = LONG_TIMEOUT_MS;
     long leaderTimeoutMs = LONG_TIMEOUT_MS;
+    long turnTimeoutMs = LONG_TIMEOUT_MS;
     long listingTimeoutMs = LONG_TIMEOUT_MS;
     int maxConnectionCount = ApiLimits.DEFAULT.maxConnectionCount();
     long maxBufferedBytes = ApiLimits.DEFAULT.maxBufferedBytes();
@@ -38,6 +39,7 @@ abstract class DomainFixture {
                         writeTimeoutMs,
                         idleTimeoutMs,
                         leaderTimeoutMs,
+                        turnTimeoutMs,
                         listingTimeoutMs,
                         maxConnectionCount,
                         maxBufferedBytes,

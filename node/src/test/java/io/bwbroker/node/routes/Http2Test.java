@@ -9,14 +9,19 @@ import static java.net.http.HttpClient.Version.HTTP_2;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.bwbroker.node.http.Route;
+import io.bwbroker.node.http.transport.Response;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class Http2Test extends ThreadingFixture {
@@ -164,6 +169,28 @@ class Http2Test extends ThreadingFixture {
 
             domain.logStalled = false;
             assertThat(socket.readStatus(releaseId)).isIn(404, 503);
+        }
+    }
+
+    /** Each call occupies the state thread for {@code turnTimeoutMs}, so one that is queued behind another times out. */
+    @ParameterizedTest
+    @CsvSource({"NORMAL, 429", "HIGH, 200"})
+    void shedsBacklogOfTheStateThreadExceptReleases(Route.Priority priority, int expectedStatus) throws Exception {
+        turnTimeoutMs = 50;
+        startDomain(1);
+        Route route = new Route("GET", "/slow", Route.Access.CUSTOMER, call -> {
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(turnTimeoutMs));
+                    call.respond(new Response(200, "text/plain", new byte[0]));
+                })
+                .withPriority(priority);
+        domain.run(() -> domain.nodes.getFirst().server.getRoutes().add(route));
+        try (Http2Socket socket = new Http2Socket(domain, 0)) {
+            int streamId = 0;
+            for (int index = 0; index < 10; index++) {
+                streamId = socket.writeRequest("GET", "/slow", CUSTOMER_TOKEN, "");
+            }
+
+            assertThat(socket.readStatus(streamId)).isEqualTo(expectedStatus);
         }
     }
 

@@ -10,6 +10,8 @@ import io.bwbroker.node.network.DescriptorBudget;
  * @param writeTimeoutMs for a client to accept a response, or one chunk of a listing
  * @param idleTimeoutMs for a connection without a request
  * @param leaderTimeoutMs for a call that waits for a reachable leader
+ * @param turnTimeoutMs for a call that waits for the state thread. With the 6 s in which the broker answers, it is within the
+ *     response timeout of the clients.
  * @param listingTimeoutMs for a whole listing other than a backup, since it pins a store snapshot
  * @param maxBufferedBytes of requests and unsent responses, over all authenticated connections; the others
  *     share an eighth of that
@@ -23,6 +25,7 @@ public record ApiLimits(
         long writeTimeoutMs,
         long idleTimeoutMs,
         long leaderTimeoutMs,
+        long turnTimeoutMs,
         long listingTimeoutMs,
         int maxConnectionCount,
         long maxBufferedBytes,
@@ -49,6 +52,7 @@ public record ApiLimits(
             30_000,
             600_000,
             5_000,
+            2_000,
             900_000,
             DescriptorBudget.getMaxApiConnectionCount(),
             48 << 20,

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  * Bounds the time for which client input occupies an event loop. Work runs at once until it has used a time slice. The
  * rest waits for later iterations of the loop, in which the callers take turns, and within a caller its connections.
  */
-final class TurnScheduler {
+public final class TurnScheduler {
     private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final EventLoop eventLoop;
@@ -23,7 +23,7 @@ final class TurnScheduler {
     private boolean paused;
     private boolean sliceScheduled;
 
-    TurnScheduler(EventLoop eventLoop) {
+    public TurnScheduler(EventLoop eventLoop) {
         this.eventLoop = eventLoop;
     }
 
@@ -49,16 +49,35 @@ final class TurnScheduler {
         startNanos = System.nanoTime();
     }
 
-    void endWork() {
+    private void addUsedTime() {
         running = false;
         usedNanos += System.nanoTime() - startNanos;
+    }
+
+    void endWork() {
+        addUsedTime();
         if (usedNanos >= SLICE_NANOS) {
             scheduleSlice();
         }
     }
 
+    /** Runs {@code work} at once and returns true, unless the slice is used up or other work waits. */
+    public boolean tryRun(Runnable work) {
+        if (running || !turnsByCaller.isEmpty() || !hasTime()) {
+            return false;
+        }
+        beginWork();
+        try {
+            work.run();
+        } finally {
+            // Only a queued turn starts the next slice, so that the rest of this iteration's work is queued.
+            addUsedTime();
+        }
+        return true;
+    }
+
     /** {@code turn} must return soon after {@link #hasTime} has become false. */
-    void queueTurn(Object caller, Runnable turn) {
+    public void queueTurn(Object caller, Runnable turn) {
         turnsByCaller.computeIfAbsent(caller, _ -> new ArrayDeque<>()).add(turn);
         scheduleSlice();
     }
