@@ -173,6 +173,29 @@ class AdmissionTest {
                         failure -> assertThat(failure.kind()).isEqualTo(Reply.Kind.OVERLOADED));
     }
 
+    /** Only a plan would find the failed precondition. A revision that buys nothing never waits. */
+    @Test
+    void revisionIsShedBeforeItIsPlanned() {
+        reserveAll(2);
+        scenario.blockCommits("d2");
+        IntStream.range(0, WINDOW_SIZE).forEach(index -> scenario.reserve("blocked" + index, 1));
+        ClientCall<GroupStatus> extension = scenario.client.reviseFeed(
+                scenario.getLeader("d0"),
+                "r0",
+                "longer",
+                FeedRevision.newBuilder().setExtendS(60).setExpectedEndS(1).build());
+        scenario.client.reviseFeed(
+                scenario.getLeader("d0"),
+                "r1",
+                "end",
+                FeedRevision.newBuilder().setRelease(true).build());
+        scenario.runForMs(1_000);
+        assertThat(findReservation("r1").getPhase()).isEqualTo(Reservation.Phase.RELEASING);
+        scenario.runForMs(4_200);
+
+        assertThat(RestoreTest.getFailureKind(extension)).isEqualTo(Reply.Kind.OVERLOADED);
+    }
+
     @Test
     void reroutesWaitForTheWindow() {
         declareOutage("spare");

@@ -74,6 +74,30 @@ class LargeFeedTest {
                         read.getReply() instanceof Reply.Failure<?> failure && failure.kind() == Reply.Kind.OVERLOADED);
     }
 
+    @Test
+    void simultaneousReadsOfAGroupWithoutMembersAreShedLikeThoseOfItsFeed() {
+        feeds.reserve("feed", createRequest());
+        addBackups(255).getValue();
+        String groupId = putGroup(
+                        Map.of(),
+                        Map.of(
+                                "feed",
+                                FeedRevision.newBuilder().setReroutePercent(200).build()))
+                .getValue()
+                .getGroupId();
+
+        List<ClientCall<GroupStatus>> reads = IntStream.range(0, 100)
+                .mapToObj(_ -> scenario.client.<GroupStatus>callBroker(
+                        scenario.getLeader("d0"),
+                        "read",
+                        (broker, callback) -> broker.getGroup(CUSTOMER, groupId, callback)))
+                .toList();
+        reads.forEach(feeds::awaitReply);
+
+        assertThat(reads.getFirst().getValue().getFeedsCount()).isOne();
+        assertThat(RestoreTest.getFailureKind(reads.getLast())).isEqualTo(Reply.Kind.OVERLOADED);
+    }
+
     /** The known issue stop-5. No entry should exceed one batch. */
     @Test
     void expectedFailureEntryGrowsWithTheGroup() {

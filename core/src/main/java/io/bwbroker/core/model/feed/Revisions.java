@@ -94,6 +94,30 @@ public final class Revisions {
                         .equals(FeedRevision.getDefaultInstance());
     }
 
+    /** Returns true if {@code revision} asks for time or values that {@code old} lacks. Otherwise only its plan shows whether it buys anything. */
+    public static boolean needsPurchase(FeedIntent old, FeedRevision revision) {
+        FeedLeg primary = old.getPrimary();
+        return !revision.getRelease()
+                && (computeStartS(old, revision) < old.getStartS()
+                        || computeEndS(old, revision) > old.getEndS()
+                        || (revision.getBackup() && old.getBackupsCount() == 0)
+                        || (revision.hasMbps() && revision.getMbps() != primary.getMbps())
+                        || (revision.hasSource() && !revision.getSource().equals(primary.getSource()))
+                        || (revision.hasDestination()
+                                && !revision.getDestination().equals(primary.getDestination())));
+    }
+
+    private static long computeStartS(FeedIntent old, FeedRevision revision) {
+        return revision.hasStartS() ? revision.getStartS() : old.getStartS();
+    }
+
+    private static long computeEndS(FeedIntent old, FeedRevision revision) {
+        long durationS = revision.hasDurationS()
+                ? revision.getDurationS()
+                : old.getEndS() - old.getStartS() + revision.getExtendS();
+        return revision.hasEndS() ? revision.getEndS() : computeStartS(old, revision) + durationS;
+    }
+
     /** Throws unless the feed of {@code state} has the values that {@code revision} expects. */
     public static void checkPreconditions(FeedState state, FeedRevision revision) {
         Feed feed = state.feed();
@@ -127,14 +151,9 @@ public final class Revisions {
 
     /** Returns the interval and the values that {@code revision} asks for, without segments. */
     public static FeedIntent reviseIntent(FeedIntent old, FeedRevision revision) {
-        long startS = revision.hasStartS() ? revision.getStartS() : old.getStartS();
-        long durationS = revision.hasDurationS()
-                ? revision.getDurationS()
-                : old.getEndS() - old.getStartS() + revision.getExtendS();
-        FeedIntent.Builder intent = old.toBuilder()
-                .clearSegments()
-                .setStartS(startS)
-                .setEndS(revision.hasEndS() ? revision.getEndS() : startS + durationS);
+        long startS = computeStartS(old, revision);
+        FeedIntent.Builder intent =
+                old.toBuilder().clearSegments().setStartS(startS).setEndS(computeEndS(old, revision));
         long startChangeS = startS - old.getStartS();
         long endChangeS = intent.getEndS() - old.getEndS() - revision.getExtendS();
         intent.setShiftS(old.getShiftS() + computeShiftS(startChangeS, endChangeS))

@@ -315,6 +315,8 @@ public final class CustomerHandler {
             ByteString otherKey = state.findUndecidedChange(changedKey);
             Transaction.Member other = findOperation(otherKey);
             if (other != null) {
+                // The call loads no path meanwhile.
+                call.releasePermits();
                 other.retryAfterOutcome(call, retry);
                 return true;
             }
@@ -333,7 +335,7 @@ public final class CustomerHandler {
     /** A retry joins the running operation only after a barrier, so that a deposed leader answers none. */
     private void awaitOutcome(ByteString key, PendingCall<Reservation> call) {
         // A client that times out may have queued the same request many times.
-        call.releasePermit();
+        call.releasePermits();
         Reservation reservation = feeds.addLists(getExisting(key));
         Operation uncertain = operations.findUncertainOperation(reservation);
         if (uncertain instanceof Release) {

@@ -32,6 +32,7 @@ import io.bwbroker.core.state.Job;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.PendingBorders;
 import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.proto.FeedChange;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.GroupStatus;
@@ -69,16 +70,6 @@ public record GroupHandler(
             Map<String, ReservationRequest> requests,
             Map<String, FeedRevision> revisions,
             PlanSelector plans) {
-        /** Returns a reservation for each request, with only its customer and destination. */
-        List<Reservation> listDestinations() {
-            return requests.values().stream()
-                    .map(request -> Reservation.newBuilder()
-                            .setCustomer(group.getCustomer())
-                            .setDestination(request.getDestination())
-                            .build())
-                    .toList();
-        }
-
         /** Returns the request IDs by which the call names the feeds that it changes. */
         List<String> listReferencedIds() {
             return Stream.concat(
@@ -151,7 +142,10 @@ public record GroupHandler(
             }
             feeds.prefetch(
                     customer,
-                    group.getRequestIdsList(),
+                    Stream.concat(
+                                    group.getRequestIdsList().stream(),
+                                    group.getChangesList().stream().map(FeedChange::getRequestId))
+                            .toList(),
                     call,
                     () -> call.runHandler(() -> {
                         if (listMembers(group).size() < group.getRequestIdsCount()) {
@@ -198,17 +192,14 @@ public record GroupHandler(
             }
         });
         List<String> referencedIds = submission.listReferencedIds();
-        // Otherwise only the plan shows the members, and the call may have to wait for another change.
-        if (referencedIds.isEmpty() && submission.requests.size() > Job.PAGE_SIZE) {
-            draft.addStep(() -> {
-                if (!flowControl.admitUnplannedGroup(call, submission.listDestinations(), retry)) {
-                    draft.cancel();
-                }
-            });
-        }
         GroupSize.addFeedChecks(draft, feeds, customer, referencedIds);
         draft.addSteps(referencedIds, (String id) -> {
             if (customers.awaitRecoveredMembers(customer, id, call, retry)) {
+                draft.cancel();
+            }
+        });
+        draft.addStep(() -> {
+            if (!admitBeforePlan(submission, call, retry)) {
                 draft.cancel();
             }
         });
@@ -227,6 +218,17 @@ public record GroupHandler(
             }
         });
         draft.start(() -> publishPlan(submission, plan, draft, releasing, call));
+    }
+
+    /** Returns false if it has queued or shed {@code call}, which then costs no plan. */
+    private boolean admitBeforePlan(Submission submission, PendingCall<GroupStatus> call, Runnable retry) {
+        PurchaseEstimate estimate = new PurchaseEstimate(
+                feeds, submission.group.getCustomer(), submission.requests.values(), submission.revisions);
+        List<Reservation> members = estimate.getMembers();
+        // The window can fill while a large group is planned.
+        boolean needsPermit = (members.size() > Job.PAGE_SIZE && !estimate.changesFeed())
+                || members.stream().anyMatch(flowControl::isWindowFull);
+        return !needsPermit || estimate.hasUndecidedChange() || flowControl.admitUnplannedGroup(call, members, retry);
     }
 
     private boolean mayReturnMembers(Submission submission) {
@@ -253,10 +255,12 @@ public record GroupHandler(
                 || submission.plans.awaitQuotes(call, retry)) {
             return;
         }
+        call.releaseQuotePermit();
         if (members.isEmpty() && log.isBacklogHalfFull()) {
             call.fail(Reply.Kind.OVERLOADED, "the origin has too many changes in progress; nothing was recorded");
             return;
         } else if (members.isEmpty()) {
+            call.releasePermits();
             transactions.publishChanges(draft, group, releasing);
         } else {
             RequestQueue.Permit permit = flowControl.admitGroup(call, members, retry);

@@ -127,7 +127,7 @@ final class PlanSelector {
                 unquotedByFeedId.remove(feedId);
                 if (pendingIds.isEmpty()) {
                     // This also ends the quotes that have timed out.
-                    call.releasePermit();
+                    call.releaseQuotePermit();
                     retry.run();
                 }
             }

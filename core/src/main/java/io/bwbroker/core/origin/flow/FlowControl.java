@@ -45,7 +45,7 @@ public final class FlowControl {
      */
     public RequestQueue.@Nullable Permit admitSetups(
             PendingCall<?> call, Reservation reservation, int weight, Runnable retry) {
-        RequestQueue.Permit permit = call.takePermit();
+        RequestQueue.Permit permit = call.takeSetupPermit();
         if (permit != null) {
             return permit;
         }
@@ -66,7 +66,10 @@ public final class FlowControl {
         SequencedMap<RequestQueue, List<Reservation>> membersByQueue = groupByQueue(members);
         RequestQueue.Permit permit = admitToOneQueue(call, customer, membersByQueue, retry);
         if (permit != null) {
-            membersByQueue.remove(permit.getQueue());
+            List<Reservation> own = membersByQueue.remove(permit.getQueue());
+            if (own != null) {
+                permit.setWeight(own.size());
+            }
             Map<String, RequestQueue.Permit> partsBySite = new LinkedHashMap<>();
             membersByQueue.forEach((queue, others) -> {
                 RequestQueue.Permit part = queue.createPermit(customer, others.size());
@@ -85,6 +88,11 @@ public final class FlowControl {
             call.attachPermit(permit);
         }
         return permit != null;
+    }
+
+    /** Returns whether a setup toward the destination of {@code reservation} would have to wait. */
+    public boolean isWindowFull(Reservation reservation) {
+        return !getSetupQueue(findDestination(reservation)).isOpen(reservation.getCustomer());
     }
 
     private SequencedMap<RequestQueue, List<Reservation>> groupByQueue(List<Reservation> members) {
@@ -116,11 +124,10 @@ public final class FlowControl {
      * {@link #admitRecordedSetups}. So the work is planned only after its wait.
      */
     public boolean awaitTurn(Reservation reservation, Runnable action) {
-        RequestQueue queue = getSetupQueue(findDestination(reservation));
-        if (queue.isOpen(reservation.getCustomer())) {
+        if (!isWindowFull(reservation)) {
             return false;
         }
-        RequestQueue.Permit turn = queue.queueWork(reservation.getCustomer());
+        RequestQueue.Permit turn = queueWork(reservation);
         turn.runWhenGranted(() -> {
             action.run();
             turn.release();
@@ -141,13 +148,15 @@ public final class FlowControl {
         refusalBudget.countRefusal(customer, scheduler.getMonotonicMs());
     }
 
-    /** As {@link #admitSetups}, but the permit is released when {@code call} is answered. */
+    /** As {@link #admitSetups}, but the permit is released when {@code call} is answered. A call that has had its turn for setups does not wait again. */
     public RequestQueue.@Nullable Permit admitQuotes(
             PendingCall<?> call, Reservation reservation, int weight, Runnable retry) {
-        RequestQueue.Permit permit = call.takePermit();
+        RequestQueue.Permit permit = call.findQuotePermit();
         if (permit == null) {
-            permit = getQuoteQueue(findDestination(reservation))
-                    .admitRequest(call, reservation.getCustomer(), weight, retry);
+            RequestQueue queue = getQuoteQueue(findDestination(reservation));
+            permit = call.hasPermit()
+                    ? queue.createPermit(reservation.getCustomer(), weight)
+                    : queue.admitRequest(call, reservation.getCustomer(), weight, retry);
         }
         if (permit != null) {
             call.attachPermit(permit);

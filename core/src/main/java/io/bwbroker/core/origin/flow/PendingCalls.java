@@ -31,7 +31,10 @@ public final class PendingCalls {
         private Predicate<T> needsDeposit = _ -> false;
         private @Nullable Runnable timeoutAction;
         private RequestQueue.@Nullable Waiter waiter;
-        private RequestQueue.@Nullable Permit permit;
+        /** For the setups that the call has yet to record. It keeps this one during the quotes of its plan. */
+        private RequestQueue.@Nullable Permit setupPermit;
+
+        private RequestQueue.@Nullable Permit quotePermit;
 
         private PendingCall(Consumer<Reply<T>> callback) {
             this.callback = callback;
@@ -43,7 +46,7 @@ public final class PendingCalls {
                     : 0;
             if (deposits.isAwaited(depositId)) {
                 leaveQueue();
-                releasePermit();
+                releasePermits();
                 delayedAnswers.putIfAbsent(this, new DelayedAnswer(depositId, () -> sendReply(reply)));
             } else {
                 sendReply(reply);
@@ -61,7 +64,7 @@ public final class PendingCalls {
                 openCalls.remove(this);
                 delayedAnswers.remove(this);
                 leaveQueue();
-                releasePermit();
+                releasePermits();
                 callback.accept(reply);
                 // An operation keeps its answered calls until it ends, and any number of releases may be waiting.
                 callback = _ -> {};
@@ -125,31 +128,50 @@ public final class PendingCalls {
         /** Ends the wait in the queue. The answer releases {@code newPermit}, unless it has been taken. */
         void attachPermit(RequestQueue.Permit newPermit) {
             leaveQueue();
-            permit = newPermit;
+            if (newPermit.getQueue().isForQuotes()) {
+                quotePermit = newPermit;
+            } else {
+                setupPermit = newPermit;
+            }
             if (!isOpen()) {
                 newPermit.release();
             }
         }
 
-        RequestQueue.@Nullable Permit takePermit() {
-            RequestQueue.Permit taken = permit;
-            permit = null;
-            return taken == null || taken.isReleased() ? null : taken;
+        RequestQueue.@Nullable Permit takeSetupPermit() {
+            RequestQueue.Permit taken = setupPermit;
+            setupPermit = null;
+            return isHeld(taken) ? taken : null;
+        }
+
+        RequestQueue.@Nullable Permit findQuotePermit() {
+            return isHeld(quotePermit) ? quotePermit : null;
         }
 
         public boolean hasPermit() {
-            return permit != null && !permit.isReleased();
+            return isHeld(setupPermit) || isHeld(quotePermit);
         }
 
-        public void releasePermit() {
-            if (permit != null) {
-                permit.release();
+        public void releasePermits() {
+            releaseQuotePermit();
+            if (setupPermit != null) {
+                setupPermit.release();
+            }
+        }
+
+        public void releaseQuotePermit() {
+            if (quotePermit != null) {
+                quotePermit.release();
             }
         }
 
         /** Estimates how long the quotes of this call have spent in the network. */
         public long estimateTransitMs() {
-            return permit == null ? 0 : permit.estimateTransitMs();
+            return quotePermit == null ? 0 : quotePermit.estimateTransitMs();
+        }
+
+        private static boolean isHeld(RequestQueue.@Nullable Permit permit) {
+            return permit != null && !permit.isReleased();
         }
 
         private void leaveQueue() {
@@ -163,7 +185,7 @@ public final class PendingCalls {
             Runnable action = timeoutAction;
             if (waiter != null) {
                 fail(Reply.Kind.OVERLOADED, RequestQueue.OVERLOAD_DETAIL);
-            } else if (action == null && permit != null && !permit.isReleased()) {
+            } else if (action == null && hasPermit()) {
                 fail(Reply.Kind.OVERLOADED, "the quote took too long; nothing was recorded");
             } else if (action == null || nowMs - startMs >= Limits.CALL_TIMEOUT_MS + BARRIER_TIMEOUT_MS) {
                 failWithoutOutcome();

@@ -42,7 +42,7 @@ public final class RequestQueue {
     /** The right of one request to be active. Its operation reports the answers of the path to it. */
     public final class Permit {
         private final Share share;
-        private final int weight;
+        private int weight;
         private boolean granted;
         private boolean released;
         private boolean suspended;
@@ -79,6 +79,12 @@ public final class RequestQueue {
             partsBySite = newPartsBySite;
         }
 
+        /** For an active permit that was granted before its members were planned. */
+        void setWeight(int newWeight) {
+            share.addCounts(newWeight - weight, 0);
+            weight = newWeight;
+        }
+
         RequestQueue getQueue() {
             return RequestQueue.this;
         }
@@ -100,9 +106,7 @@ public final class RequestQueue {
         public void recordSend(List<String> domains) {
             lastDomains = domains;
             sendCount++;
-            if (activeCount >= MIN_MEASURED_COUNT
-                    || !waitingShares.isEmpty()
-                    || (priorityQueue != null && sendCount > 1)) {
+            if (activeCount >= MIN_MEASURED_COUNT || !waitingShares.isEmpty() || (isForQuotes() && sendCount > 1)) {
                 distances.measureDistance(domains);
             }
         }
@@ -302,6 +306,10 @@ public final class RequestQueue {
         share.addCounts(0, 1);
         waitingShares.add(share);
         return permit;
+    }
+
+    boolean isForQuotes() {
+        return priorityQueue != null;
     }
 
     /** Returns whether a request of {@code customer} would start at once. */
