@@ -66,7 +66,7 @@ check_burst() {
     | "\($name) rate=\($burst.rate_per_s | round) goodput=\(.goodput_per_s | round) refusals=\(.refusals)"
       + " refusal_rules=\(.refusal_rules) errors=\(.errors)"
       + " elections=\($burst.election_count) http_202=\(.retries.pending) http_429=\(.retries.overloaded)"
-      + " http_503=\(.retries.unavailable) cores=\($burst.resources.node_cores * 10 | round / 10)",
+      + " http_503=\(.retries.unavailable) resent=\(.retries.resent) cores=\($burst.resources.node_cores * 10 | round / 10)",
       (.kinds | to_entries[] | "  \(.key | ascii_downcase) count=\(.value.call_count) refused=\(.value.refused_count)"
         + (.value.latency | " p50_ms=\(.p50_ms | round) p99_ms=\(.p99_ms | round) max_ms=\(.max_ms | round)"))' "$2"
   jq -e --arg option "${3:-}" '.bursts[0] | (.election_count == 0 or $option == "allow-elections")

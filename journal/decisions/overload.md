@@ -53,3 +53,36 @@ requires 6 s and failed on 65 seeds. The last timeout was shortened by 100 ms.
 At 12,000 setups/s on the full federation, alternating runs, before and after the lasting limit and the back-off by age: 181 to 6,925
 timeouts became none, and goodput rose from 3,630 to 5,382/s to 5,063 to 6,394/s. The last two changes, the slowest exchange and
 `Retry-After`, came after that benchmark.
+
+## A backlog in the socket
+
+The mix of all calls at twice the capacity had a goodput of 81% and 50% on the full federation. We suspected that each repetition of a shed revision was planned again, and then
+that `Retry-After` left the nodes idle. A run on 6 domains (JVM nodes on 4 shared cores, 2,400 calls/s for 30 s) showed neither: **no call was shed at all**, and the generator resent 128,661 of 71,730 calls.
+After the burst, answers came in waves of 3,000, with up to 8 s without one.
+
+The origin's own state thread was the bottleneck. It read a call only when it had time to run it, so its windows never filled, and 16,000 calls waited in the socket for about 16 s.
+The client repeats a call after 8 s. The origin then spent whole seconds on duplicates.
+
+| Option | Verdict |
+| --- | --- |
+| A longer timeout in the generator | Not built. The Java client has the same one, and a release would still lose its time in the socket. |
+| Shed all input once the socket has not been empty for 2 s | Not built. It empties the queue, and the node then idles until the repetitions return. |
+| Read ciphertext ahead, with the time of its arrival | Not built. It cannot tell a release from a setup. |
+| **A time slice for reading calls, and another for running them** | The backlog stands in the dispatcher, where it has a time, a caller and a limit. A call other than a release is shed after 2 s there. |
+
+Calls run at once until they have used a slice. At first that also started the next slice, so with I/O threads the queue would never have formed.
+
+With shedding in effect, the plans do matter, so a call that is sure to buy something now queues before its plan (`PurchaseEstimate`). It keeps that permit through the quotes that select its variant.
+Before, a new backup waited for the window of quotes, which admits one call of a customer while setups wait, and then again for that of setups. A revision that may only release is still planned first, because it must not be shed.
+
+| One run each, load average 40 to 66 on 32 cores | Before | With both changes |
+| --- | --- | --- |
+| Closed loop, calls/s | 1,069 and 1,103 | 1,067 |
+| Goodput at 2,400 calls/s | 723/s | 914/s |
+| Processor time of a call | 3.7 ms | 2.9 ms |
+| 429; resent | 0; 128,661 | 155,031; 27,446 |
+| Slowest release | 68 s | 4.3 s |
+
+The two changes were not measured singly. A probe in that run gave the cause of all 107 answers with 503, its closed loops included: the call had reached its 5 s, and a replication round (45) or its deposit (62) took more than the further 0.9 s.
+
+`scripts/bench-overload` took its capacity from one closed loop of 8 s, with the same mix as the burst. One build gave 5,910 and 7,980 calls/s. A low figure both lowers the load and raises the percentage, so the best of four loops now counts.
