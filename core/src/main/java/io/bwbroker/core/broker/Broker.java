@@ -342,7 +342,8 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             } else if (signal.hasTrace()) {
                 leader.participant.getTraceRelay().onMessage(neighbourId, signal.getTrace());
             } else if (signal.hasMarker()) {
-                leader.participant.onMarker(neighbourId, signal.getMarker());
+                leader.notices.runAfterNotices(
+                        signal.getMarker(), () -> leader.participant.onMarker(neighbourId, signal.getMarker()));
             } else if (signal.getBorderMessage().isEmpty()) {
                 leader.participant.onSignal(neighbourId, signal);
             } else {

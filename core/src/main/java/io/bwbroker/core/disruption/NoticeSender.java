@@ -7,6 +7,7 @@ import io.bwbroker.core.model.codec.DecodedAttempt;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.OutageList;
 import io.bwbroker.core.model.names.Identifiers;
+import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.origin.reroutes.DisruptionRecorder;
 import io.bwbroker.core.signalling.SignalValidator;
 import io.bwbroker.core.state.DomainState;
@@ -19,6 +20,7 @@ import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Outage;
+import io.bwbroker.proto.PathMarker;
 import io.bwbroker.proto.Signal;
 import java.util.HashMap;
 import java.util.List;
@@ -144,6 +146,8 @@ public final class NoticeSender {
     private final BooleanSupplier recording;
     private final OutageVerifier verifier;
     private final SignalBatches receivedNotices;
+    /** The outages of this origin's future reservations. They yield to the other notices and to customers' calls. */
+    private final SignalBatches futureNotices;
 
     private final Map<NoticeKey, Notice> notices = new HashMap<>();
     private final RelayedOutages relayedOutages = new RelayedOutages();
@@ -164,6 +168,7 @@ public final class NoticeSender {
         this.origin = origin;
         this.recording = recording;
         this.receivedNotices = new SignalBatches(reader);
+        this.futureNotices = new SignalBatches(reader, scheduler.getBackgroundShare()::scaleLimit);
         this.verifier = new OutageVerifier(state, reader, environment, admitting, this::relayNotice);
     }
 
@@ -208,12 +213,41 @@ public final class NoticeSender {
             reader.log().runWhenAllDurable(() -> relayAnswer(local, signal.getDisruptions(0), ""));
         } else if (fromUpstream) {
             relayAnswer(local, signal.getDisruptions(0), signal.getReplacedBy());
+        } else if (local.isOrigin()) {
+            queueNotice(local, signal);
         } else {
-            receivedNotices.handleSignal(
-                    local.isOrigin() ? local.getCustomer() : "",
-                    signal,
-                    () -> relayNotice(local, signal.getDisruptions(0)));
+            relayNotice(local, signal.getDisruptions(0));
         }
+    }
+
+    /**
+     * Runs {@code relay} after the waiting notices of the sender of {@code marker}, if this domain is the end of its path. A marker that
+     * overtook them would have them repeated, and would free the sender's window for further ones.
+     */
+    public void runAfterNotices(PathMarker marker, Runnable relay) {
+        List<String> domains = marker.getDomainsList();
+        if (domains.indexOf(state.getDomainId()) < domains.size() - 1) {
+            relay.run();
+        } else {
+            futureNotices.handleAfterWaiting(
+                    key -> key instanceof Signal notice
+                            && domains.indexOf(notice.getDisruptions(0).getDomain()) == 0,
+                    domains,
+                    relay);
+        }
+    }
+
+    /** The reservation is read first, because work that follows a read would not count toward its batch. */
+    private void queueNotice(LocalAttempt local, Signal signal) {
+        Disruption disruption = signal.getDisruptions(0);
+        boolean isFuture = !Disruptions.isTermination(disruption)
+                && local.attempt().getStartS()
+                        >= environment.getDomainTimeMs() / 1000 + Disruptions.IMMINENT_DURATION_S;
+        reader.runWhenResident(
+                StoreKeys.createReservationKey(
+                        local.getCustomer(), local.attempt().getRequestId()),
+                () -> (isFuture ? futureNotices : receivedNotices)
+                        .handleSignal(local.getCustomer(), signal, () -> relayNotice(local, disruption)));
     }
 
     /** Returns the first index of the path at which the domain of the disruption in {@code signal} may be. */

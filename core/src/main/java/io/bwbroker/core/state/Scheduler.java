@@ -54,6 +54,7 @@ public final class Scheduler {
     private final Deque<Runnable> tasks = new ArrayDeque<>();
     private final SequencedMap<Object, Queue<Job>> jobsByOwner = new LinkedHashMap<>();
     private final Outbox outbox = new Outbox(this);
+    private final BackgroundShare backgroundShare = new BackgroundShare(this::getMonotonicMs);
     private long timerCount;
 
     public Scheduler(LongSupplier monotonicClockMs) {
@@ -62,6 +63,10 @@ public final class Scheduler {
 
     public Outbox getOutbox() {
         return outbox;
+    }
+
+    public BackgroundShare getBackgroundShare() {
+        return backgroundShare;
     }
 
     public long getMonotonicMs() {

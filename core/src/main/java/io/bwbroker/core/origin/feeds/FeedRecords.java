@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the log records that store a feed with one of its reservations. {@link Feeds} documents the methods that it passes on. */
@@ -34,7 +35,7 @@ final class FeedRecords {
     private final LeaderLog log;
     private final ClockGuard clockGuard;
     private final BrokerEnvironment environment;
-    private Runnable watchListener = () -> {};
+    private Consumer<Feed> watchListener = _ -> {};
 
     FeedRecords(
             Feeds feeds, FeedMigration migration, LeaderLog log, ClockGuard clockGuard, BrokerEnvironment environment) {
@@ -45,7 +46,7 @@ final class FeedRecords {
         this.environment = environment;
     }
 
-    void setWatchListener(Runnable listener) {
+    void setWatchListener(Consumer<Feed> listener) {
         watchListener = listener;
     }
 
@@ -147,8 +148,9 @@ final class FeedRecords {
         feed.listBooked().stream()
                 .filter(booked -> !booked.equals(log.findReservation(Reservations.createKey(booked))))
                 .forEach(record::addRelatedReservations);
-        if (record.getFeed().getFeed().getWatch().hasDueS()) {
-            log.runWhenAppended(watchListener);
+        Feed row = record.getFeed().getFeed();
+        if (row.getWatch().hasDueS()) {
+            log.runWhenAppended(() -> watchListener.accept(row));
         }
         return record;
     }

@@ -36,6 +36,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,8 +72,8 @@ public final class Feeds implements FeedStore {
         }
     }
 
-    /** {@code listener} runs whenever a feed is stored that must be looked at again. */
-    public void setWatchListener(Runnable listener) {
+    /** {@code listener} receives each feed that is stored and must be looked at again. */
+    public void setWatchListener(Consumer<Feed> listener) {
         records.setWatchListener(listener);
     }
 

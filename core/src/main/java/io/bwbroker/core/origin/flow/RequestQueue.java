@@ -415,6 +415,9 @@ public final class RequestQueue {
 
     private void startCall(Share share, Waiter waiter) {
         PendingCall<?> call = waiter.call;
+        if (call.getAgeMs() > control.getTargetDelayMs()) {
+            scheduler.getBackgroundShare().recordDelayedCall();
+        }
         if (call.getAgeMs() >= MAX_WAIT_MS) {
             shedCall(share, call);
         } else if (!shedIfSuspended(share, call)) {

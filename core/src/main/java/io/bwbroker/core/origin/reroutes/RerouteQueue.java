@@ -1,5 +1,6 @@
 package io.bwbroker.core.origin.reroutes;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.ledger.Disruptions;
@@ -8,13 +9,18 @@ import io.bwbroker.core.model.ledger.Page;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.Sweep;
+import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedWatch;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -29,6 +35,9 @@ final class RerouteQueue {
     /** Beyond this, the feeds that start last are left to the next pass. */
     private static final int MAX_NOTICED_COUNT = 32_768;
 
+    /** Beyond this, a changed feed waits for its turn in the rotation. */
+    private static final int MAX_CHANGED_COUNT = 4096;
+
     private static final Comparator<FeedWatch> ORDER = Comparator.comparingLong(FeedWatch::getStartS)
             .thenComparing(FeedWatch::getCustomer)
             .thenComparing(FeedWatch::getFeedId);
@@ -41,8 +50,8 @@ final class RerouteQueue {
 
         void onPageQueued();
 
-        /** {@code stored} may be out of date. */
-        boolean needsVisit(FeedState stored);
+        /** {@code stored} may be out of date. The reservations in {@code ignoredIds} are not to be rerouted. */
+        boolean needsVisit(FeedState stored, Set<String> ignoredIds);
     }
 
     /** Reads its next page when the last one has left the queue. */
@@ -63,6 +72,10 @@ final class RerouteQueue {
         private Sweep.PageReader<Optional<FeedState>> startPass(long startsBeforeS) {
             sweeping = true;
             lastStartS = 0;
+            imminentRequotes.startPass();
+            if (this == allFeeds) {
+                futureRequotes.startPass();
+            }
             listener.onPassStarted();
             long nowS = clockS.getAsLong();
             return (history, cursor) -> readPage(history, cursor, nowS, startsBeforeS);
@@ -97,6 +110,11 @@ final class RerouteQueue {
     private final LongSupplier clockS;
     private final Listener listener;
     private final NavigableSet<FeedWatch> noticedFeeds = new TreeSet<>(ORDER);
+    /** The feeds with a refusal that were stored since their last visit. Their price limit may have risen. */
+    private final SequencedSet<FeedWatch> changedFeeds = new LinkedHashSet<>();
+
+    private final RequoteQuota imminentRequotes = new RequoteQuota();
+    private final RequoteQuota futureRequotes = new RequoteQuota();
     private final WatchSweep allFeeds;
     /** Repeats the running feeds while a long pass of {@link #allFeeds} is beyond them. */
     private final WatchSweep imminentFeeds;
@@ -110,16 +128,33 @@ final class RerouteQueue {
     }
 
     static FeedWatch getWatch(FeedState feed) {
-        return feed.feed().getWatch().toBuilder().clearDueS().build();
+        return getWatch(feed.feed());
+    }
+
+    private static FeedWatch getWatch(Feed row) {
+        return row.getWatch().toBuilder().clearDueS().build();
     }
 
     boolean isImminent(FeedWatch watch) {
         return watch.getStartS() < getImminentEndS();
     }
 
+    long countImminent(Collection<FeedWatch> watches) {
+        long endS = getImminentEndS();
+        return watches.stream().filter(watch -> watch.getStartS() < endS).count();
+    }
+
     void addNoticedFeed(FeedState feed) {
         if (noticedFeeds.add(getWatch(feed)) && noticedFeeds.size() > MAX_NOTICED_COUNT) {
             noticedFeeds.pollLast();
+        }
+    }
+
+    void addChangedFeed(Feed row) {
+        if (row.getRefusedReroutesCount() > 0
+                && changedFeeds.add(getWatch(row))
+                && changedFeeds.size() > MAX_CHANGED_COUNT) {
+            changedFeeds.removeFirst();
         }
     }
 
@@ -147,11 +182,24 @@ final class RerouteQueue {
             FeedState imminent = imminentFeeds.pollFeed(next);
             FeedState other = allFeeds.pollFeed(next);
             FeedState stored = imminent != null ? imminent : other;
-            if (noticedFeeds.remove(next) || (stored != null && listener.needsVisit(stored))) {
+            if (noticedFeeds.remove(next)
+                    || (stored != null && listener.needsVisit(stored, selectIgnoredIds(next, stored)))) {
                 return next;
             }
         }
         return null;
+    }
+
+    /** Returns the reservations with a lasting refusal, unless this pass quotes them again. */
+    private Set<String> selectIgnoredIds(FeedWatch watch, FeedState stored) {
+        Set<String> refusedIds = Maps.filterValues(stored.feed().getRefusedReroutesMap(), lasting -> lasting)
+                .keySet();
+        boolean isSelected = !refusedIds.isEmpty() && getRequoteQuota(watch).selectNextFeed();
+        return changedFeeds.remove(watch) || isSelected ? Set.of() : refusedIds;
+    }
+
+    RequoteQuota getRequoteQuota(FeedWatch watch) {
+        return isImminent(watch) ? imminentRequotes : futureRequotes;
     }
 
     private @Nullable FeedWatch findFirst() {

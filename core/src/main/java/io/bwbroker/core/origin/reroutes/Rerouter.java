@@ -84,11 +84,11 @@ public final class Rerouter {
         }
 
         @Override
-        public boolean needsVisit(FeedState stored) {
+        public boolean needsVisit(FeedState stored, Set<String> ignoredIds) {
             return stored.feed().getPendingReleasesCount() > 0
                     || hasChanged(stored)
                     || !listEnded(stored).isEmpty()
-                    || findCandidate(stored, Set.of()) != null;
+                    || findCandidate(stored, ignoredIds) != null;
         }
     }
 
@@ -150,7 +150,10 @@ public final class Rerouter {
         this.feeds = feeds;
         this.operating = operating;
         this.queue = new RerouteQueue(reader, feeds::getNowS, new QueueListener());
-        feeds.setWatchListener(this::scheduleTick);
+        feeds.setWatchListener(row -> {
+            queue.addChangedFeed(row);
+            scheduleTick();
+        });
         resumer.addResumeListener(queue::startPass);
     }
 
@@ -198,14 +201,17 @@ public final class Rerouter {
         }
     }
 
-    /** The future feeds in progress may wait for a failover elsewhere, so they take nothing from the window of the imminent ones. */
+    /**
+     * The future feeds yield to the imminent ones and to customers' calls. They may wait for a failover elsewhere, so they take nothing from
+     * the window of the imminent ones.
+     */
     private boolean fitsWindow(FeedWatch watch) {
-        return startTimesMs.size() < WINDOW_SIZE
-                || (queue.isImminent(watch)
-                        && startTimesMs.keySet().stream()
-                                        .filter(queue::isImminent)
-                                        .count()
-                                < WINDOW_SIZE);
+        long imminentCount = queue.countImminent(startTimesMs.keySet());
+        return queue.isImminent(watch)
+                ? imminentCount < WINDOW_SIZE
+                : startTimesMs.size() < WINDOW_SIZE
+                        && startTimesMs.size() - imminentCount
+                                < scheduler.getBackgroundShare().scaleLimit(WINDOW_SIZE);
     }
 
     private void startFeed(FeedWatch watch) {
@@ -270,6 +276,7 @@ public final class Rerouter {
                 costlyRoutes.add(Reservations.getRoute(result));
                 quoteSeparation(watch, old, costlyRoutes, next);
             } else {
+                queue.getRequoteQuota(watch).recordSuccess();
                 startTransaction(current, old, quoted, next);
             }
         });
@@ -294,6 +301,7 @@ public final class Rerouter {
         startQuote(reroute, List.of(), next, result -> {
             if (result.hasRefusal() && RerouteFailures.isReported(feed, old, result.getRefusal())) {
                 failures.addFailure(feeds.createPlanner(feed, reroute.getArrivalMs() / 1000), old, result);
+                queue.getRequoteQuota(watch).recordFailure(result);
                 next.run();
                 return;
             }
@@ -301,6 +309,9 @@ public final class Rerouter {
             if (current == null) {
                 next.run();
             } else {
+                if (!result.hasRefusal()) {
+                    queue.getRequoteQuota(watch).recordSuccess();
+                }
                 startTransaction(
                         current,
                         old,
@@ -353,6 +364,7 @@ public final class Rerouter {
             if (result.hasRefusal()) {
                 failures.addFailure(planner, old, result);
                 FeedState current = feeds.getFeed(old);
+                queue.getRequoteQuota(RerouteQueue.getWatch(current)).recordFailure(result);
                 Feed.Builder refused = current.feed().toBuilder()
                         .putRefusedReroutes(old.getRequestId(), !RerouteFailures.isTransient(result.getRefusal()));
                 current.compactRow(refused);
