@@ -32,6 +32,23 @@ query_domain() { jq -r --arg id "$1" ".domains[] | select(.id == \$id) | $2" fed
 # Arguments: a domain, the index of its node, and a path.
 call_node() { curl -fsS --cacert "$(query_domain "$1" .ca_file)" "$(query_domain "$1" ".nodes[$2].url")$3"; }
 
+# Arguments: the domain, == for its leader or != for a follower, and a jq filter of that node.
+query_node() { query_domain "$1" "first(.nodes[] | select(.id $2 $(call_node "$1" 0 /v1/status | jq .leader))) | $3"; }
+
+# Prints the three domains with the most charges.
+list_busiest_domains() {
+  local domain
+  for domain in $(jq -r '.domains[].id' federation/cluster.json); do
+    call_node "$domain" 0 /metrics | awk -v domain="$domain" '$1 == "bwbroker_charges_total" { print $2, domain }'
+  done | sort -rg | sed -n '1,3s/.* //p'
+}
+
+# Arguments: domains.
+list_leader_pids() {
+  local domain
+  for domain in "$@"; do echo "$(<"$(query_node "$domain" == .pid_file)")"; done
+}
+
 # Argument: a domain. Restarts its nodes as `bwbroker node`, each once the previous one is ready.
 restart_domain() {
   local index pid
@@ -54,6 +71,14 @@ run_bench() {
     tail -n 3 "$1.progress" >&2
     return 2
   }
+}
+
+# Argument: the process ID of `run_bench jelvane`. Returns 2 s into its burst.
+wait_for_burst() {
+  until grep -qsE '^burst +2 s' jelvane.progress; do
+    kill -0 "$1"
+    sleep 0.1
+  done
 }
 
 # Prints the audit's report without the promises that hold, and fails on a violation.
