@@ -19,17 +19,26 @@ from acceptance.topology import Json
 class Gateway:
     """Gateways with the same `state_name` share their directory. Each keeps one of the cluster's last ports."""
 
-    def __init__(self, cluster: Cluster, port_index: int = 0, state_name: str = "gateway") -> None:
+    def __init__(self, cluster: Cluster, port_index: int = 0, state_name: str = "gateway", warm_up_s: int = 0) -> None:
+        self._warm_up_s = warm_up_s
         self._cluster = cluster
         self._port = cluster.ports[-1 - port_index]
         self.state_directory = cluster.work_directory / state_name
+        self.log_file = cluster.work_directory / f"gateway-{self._port}.log"
         cluster.resources.callback(self.kill_process)
         self.start_process()
 
     def start_process(self) -> None:
         options = ("--dir", self._cluster.directory, "--port", self._port, "--state-dir", self.state_directory)
-        with open(self._cluster.work_directory / f"gateway-{self._port}.log", "a") as log:
-            command = [str(LAUNCHER), "gateway", "--customer", "jelvane", *map(str, options)]
+        with open(self.log_file, "a") as log:
+            command = [
+                str(LAUNCHER),
+                "gateway",
+                "--customer",
+                "jelvane",
+                f"--warm-up={self._warm_up_s}",
+                *map(str, options),
+            ]
             self._process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, text=True)
         assert self._process.stdout
         with self._process.stdout as output:

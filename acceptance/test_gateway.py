@@ -189,6 +189,8 @@ class RoutingTest(GatewayTestCase):
             (400, "extends", "PUT", "reservations/x", {"extends": "unknown", "duration_s": 60}),
             (400, "JSON", "PUT", "reservations/x", "{"),
             (400, "must match", "GET", "reservations/a%3Fb", None),
+            (400, "must match", "DELETE", "feeds/a;b", None),
+            (413, "exceeds", "PUT", "reservations/x", " " * (256 * 1024 + 1)),
             (404, "unknown", "GET", "reservations/unknown", None),
             (404, "unknown", "GET", "groups/unknown", None),
             (404, "customer", "GET", "domain/charges", None),
@@ -205,6 +207,15 @@ class RoutingTest(GatewayTestCase):
                 response = self.gateway.send_request(method, path, body)
                 self.assert_problem(response, status)
                 self.assertIn(cause, response.body["detail"])
+
+    def test_warm_up_books_nothing(self):
+        _, cursor = self.gateway.read_events()
+        gateway = Gateway(self.cluster, next(self._port_indexes), create_request_id(), warm_up_s=5)
+        self.addCleanup(gateway.kill_process)
+
+        self.assertNotIn("warm-up", gateway.log_file.read_text())
+        events, _ = gateway.read_events(cursor)
+        self.assertEqual([event for event in events if event["type"] in ("confirmed", "refused")], [])
 
     def test_only_its_own_tokens_are_valid(self):
         def get_status(token):

@@ -33,6 +33,14 @@ public record DomainEndpoint(String id, List<URI> nodeUrls, Path caFile) {
         }
     }
 
+    /** Returns the value of the header {@code Authorization}. */
+    public String formatAuthorization(String token) {
+        if (!token.matches("\\p{Graph}*")) {
+            throw new BrokerException("the token of domain " + id + " must be ASCII without whitespace");
+        }
+        return "Bearer " + token;
+    }
+
     /** Returns a TLS context that trusts {@code caFile} and nothing else. */
     public SSLContext createSslContext() {
         try (InputStream input = Files.newInputStream(caFile)) {

@@ -18,12 +18,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param authorization the value of {@code Proxy-Authorization}, if the proxy's URL has credentials
  */
-record HttpsProxy(InetSocketAddress address, @Nullable String authorization) {
+public record HttpsProxy(
+        InetSocketAddress address, @Nullable String authorization) {
     /** As in curl. */
     private static final int DEFAULT_PORT = 1080;
 
     /** Returns null if {@code nodeUrl} is reached directly, as a loopback address always is. */
-    static @Nullable HttpsProxy find(URI nodeUrl, Map<String, String> environment) {
+    public static @Nullable HttpsProxy find(URI nodeUrl, Map<String, String> environment) {
         String proxyUrl = getVariable(environment, "https_proxy");
         String host = nodeUrl.getHost().toLowerCase(Locale.ROOT);
         String exclusions = "localhost,127.0.0.0/8,::1," + getVariable(environment, "no_proxy");

@@ -3,7 +3,7 @@ package io.bwbroker.client;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** When a client repeats a call, and when it gives up on a node. The Java client and the load generator share them. */
+/** When a client repeats a call, and when it gives up on a node. The Java client, the gateway and the load generator share them. */
 public final class RetryRules {
     /** A node that answers neither a call nor a ping for this long is paused or cut off. */
     public static final Duration SILENCE_TIMEOUT = Duration.ofMillis(300);

@@ -20,7 +20,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends calls to the nodes of one domain, and repeats them until the answer is final. Thread-safe. */
@@ -51,11 +50,8 @@ final class Transport implements AutoCloseable {
     private volatile boolean answered;
 
     Transport(DomainEndpoint endpoint, String token, Duration timeout) {
-        if (!token.matches("\\p{Graph}*")) {
-            throw new BrokerException("the token of domain " + endpoint.id() + " must be ASCII without whitespace");
-        }
         this.endpoint = endpoint;
-        this.authorization = "Bearer " + token;
+        this.authorization = endpoint.formatAuthorization(token);
         this.timeout = timeout;
         this.nodes = endpoint.nodeUrls().stream()
                 .map(url -> new NodeConnection(url, HttpsProxy.find(url, System.getenv()), this::createClientBuilder))
@@ -82,12 +78,8 @@ final class Transport implements AutoCloseable {
 
     /** Returns the first response whose status is not 202, 429 or 5xx. */
     <T> HttpResponse<T> send(HttpCall call, BodyHandler<T> handler) {
-        return send(call, handler, RetryRules::isFinal);
-    }
-
-    <T> HttpResponse<T> send(HttpCall call, BodyHandler<T> handler, IntPredicate isFinalStatus) {
         try {
-            return sendWithRetries(call, handler, isFinalStatus);
+            return sendWithRetries(call, handler);
         } catch (InterruptedException interruption) {
             throw createInterruption(interruption);
         }
@@ -135,8 +127,7 @@ final class Transport implements AutoCloseable {
         nodes.forEach(NodeConnection::close);
     }
 
-    private <T> HttpResponse<T> sendWithRetries(HttpCall call, BodyHandler<T> handler, IntPredicate isFinalStatus)
-            throws InterruptedException {
+    private <T> HttpResponse<T> sendWithRetries(HttpCall call, BodyHandler<T> handler) throws InterruptedException {
         long startNanos = System.nanoTime();
         long deadlineNanos = startNanos + timeout.toNanos();
         Duration silenceTimeout = RetryRules.SILENCE_TIMEOUT;
@@ -165,7 +156,7 @@ final class Transport implements AutoCloseable {
                 if (!followLeaderHint(response) && status >= 500) {
                     selectNextNode(index);
                 }
-                if (isFinalStatus.test(status)) {
+                if (RetryRules.isFinal(status)) {
                     answered = true;
                     if (status == 404 && maybeExecutedEarlier && isOperatorRemoval(call)) {
                         throw new OutcomeUnknownException(
@@ -240,11 +231,7 @@ final class Transport implements AutoCloseable {
             return request.method(call.method(), BodyPublishers.noBody()).build();
         }
         return request.header("Content-Type", "application/json")
-                .method(
-                        call.method(),
-                        body instanceof byte[] bytes
-                                ? BodyPublishers.ofByteArray(bytes)
-                                : BodyPublishers.ofString(Json.write(body)))
+                .method(call.method(), BodyPublishers.ofString(Json.write(body)))
                 .build();
     }
 

@@ -47,7 +47,7 @@ class ArchitectureTest {
                 node.http.listing node.reconcile node.backup node.routes.metrics node.routes node
             image
             client
-            cli.support cli.support.text cli.support.nodes cli.booking cli.booking.schedule cli.booking.statement
+            cli.support cli.support.text cli.support.nodes cli.support.session cli.booking cli.booking.schedule cli.booking.statement
                 cli.console cli.gateway cli.carrier.reconcile cli.carrier cli
             lab.topology lab.load lab.cluster lab.audit lab.bench lab.chaos lab.demo lab
             """.strip().split("\\s+"));

@@ -1,30 +1,32 @@
 package io.bwbroker.cli.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.cache.CacheBuilder;
 import io.bwbroker.cli.gateway.Answer.Rejection;
 import io.bwbroker.cli.gateway.Origins.Results;
-import io.bwbroker.cli.support.ClusterManifest;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.Json;
 import io.bwbroker.client.OutcomeUnknownException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Sends a call about one request, feed or group to its origin. docs/customer/gateway.md states the rules. Thread-safe. */
+/**
+ * Sends a call about one request, feed or group to its origin. docs/customer/gateway.md states the rules. Its package-private
+ * methods that return a future do not block, and switch threads only to ask the origins for an ID or a site. Thread-safe.
+ */
 final class CallRouter {
     static final Pattern ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]{0,127}");
 
@@ -35,27 +37,28 @@ final class CallRouter {
 
     private final Origins origins;
     private final FederationClient federation;
-    private final Map<String, String> listedOriginIdsBySite = new HashMap<>();
+    private final Map<String, String> listedOriginIdsBySite;
     /** By request ID, the origins of the purchases that were sent, but are neither recorded nor rejected yet. */
     private final ConcurrentMap<String, Claim> claims = CacheBuilder.newBuilder()
             .maximumSize(MAX_CLAIM_COUNT)
             .<String, Claim>build()
             .asMap();
 
-    CallRouter(Origins origins, FederationClient federation, ClusterManifest manifest) {
+    CallRouter(Origins origins, FederationClient federation, Map<String, String> listedOriginIdsBySite) {
         this.origins = origins;
         this.federation = federation;
-        manifest.domains()
-                .forEach(domain -> Objects.requireNonNullElse(domain.sites(), List.<String>of())
-                        .forEach(site -> listedOriginIdsBySite.put(site, domain.id())));
+        this.listedOriginIdsBySite = listedOriginIdsBySite;
     }
 
     /** For a call whose path names an existing request or feed. */
-    Answer sendById(Call call, String requestId) {
-        return findSelectedOrigin(call)
-                .or(() -> findOriginOfRequest(requestId))
-                .map(origin -> origin.sendCall(call))
-                .orElseGet(() -> Answer.createProblem(404, "no origin has the request ID " + requestId));
+    CompletableFuture<Answer> sendById(Call call, String requestId) {
+        return BlockingTasks.composeTask(
+                call.originId() == null && !isResolvedByIndex(requestId),
+                () -> findSelectedOrigin(call)
+                        .or(() -> findOriginOfRequest(requestId))
+                        .map(origin -> origin.startCall(call))
+                        .orElseGet(() -> completedFuture(
+                                Answer.createProblem(404, "no origin has the request ID " + requestId))));
     }
 
     /** Events do not name groups, so every origin is asked. */
@@ -67,15 +70,15 @@ final class CallRouter {
                 .orElseGet(() -> Answer.createProblem(404, "no origin has the group ID " + groupId));
     }
 
-    Answer sendQuote(Call call) {
+    CompletableFuture<Answer> sendQuote(Call call) {
         return sendPurchase(call, List.of(call.parseBody()), List.of());
     }
 
-    Answer sendReservation(Call call, String requestId) {
+    CompletableFuture<Answer> sendReservation(Call call, String requestId) {
         return sendPurchase(call, List.of(call.parseBody()), List.of(requestId));
     }
 
-    Answer sendGroup(Call call) {
+    CompletableFuture<Answer> sendGroup(Call call) {
         JsonNode body = call.parseBody();
         List<JsonNode> members = Stream.of("reservations", "revisions")
                 .flatMap(name -> body.path(name).valueStream())
@@ -103,12 +106,26 @@ final class CallRouter {
     }
 
     /** @param newIds the request IDs that the call records */
-    private Answer sendPurchase(Call call, List<JsonNode> members, List<String> newIds) {
+    private CompletableFuture<Answer> sendPurchase(Call call, List<JsonNode> members, List<String> newIds) {
         Optional<Origin> selected = findSelectedOrigin(call);
         if (selected.isPresent()) {
             return sendAndIndex(selected.get(), call, newIds);
         }
         Optional<String> source = listTexts(members, "source").stream().findFirst();
+        Optional<String> referencedId = source.isPresent()
+                ? Optional.empty()
+                : listTexts(members, "extends", "replaces", "feed_id", "diverse_from").stream()
+                        .filter(id -> ID.matcher(id).matches() && !newIds.contains(id))
+                        .findFirst();
+        boolean isResolvedLocally = source.map(listedOriginIdsBySite::containsKey)
+                .or(() -> referencedId.map(this::isResolvedByIndex))
+                .orElse(false);
+        return BlockingTasks.composeTask(!isResolvedLocally, () -> routePurchase(call, source, referencedId, newIds));
+    }
+
+    /** Blocks unless the connection files list {@code source}, or the index resolves {@code referencedId}. */
+    private CompletableFuture<Answer> routePurchase(
+            Call call, Optional<String> source, Optional<String> referencedId, List<String> newIds) {
         Set<Origin> owners = new LinkedHashSet<>();
         newIds.forEach(id -> owners.addAll(listIndexedOrigins(id)));
         if (owners.isEmpty()
@@ -132,45 +149,52 @@ final class CallRouter {
             // The earlier attempt has gone to the new domain of a site that has moved.
             return sendAndIndex(claim.origin, call, newIds);
         }
-        Optional<Origin> target = source.isPresent()
-                ? findOriginOfSite(source.get())
-                : listTexts(members, "extends", "replaces", "feed_id", "diverse_from").stream()
-                        .filter(id -> ID.matcher(id).matches() && !newIds.contains(id))
-                        .findFirst()
-                        .flatMap(this::findOriginOfRequest);
+        Optional<Origin> target =
+                source.isPresent() ? findOriginOfSite(source.get()) : referencedId.flatMap(this::findOriginOfRequest);
         if (target.isEmpty()) {
             return rejectUnroutable(call, source);
         }
         if (!owners.isEmpty() && !owners.contains(target.get())) {
             throw createAmbiguity(String.join(", ", newIds), owners);
         }
-        Answer answer = claimAndSend(new Claim(target.get(), source), call, newIds);
-        if (answer.status() == 421 && source.isPresent()) {
-            // The site has moved, and its former domain has no record of these IDs.
-            federation.refreshDirectory();
-            Origin successor = origins.getOrigin(federation.findOrigin(source.get()));
-            return successor.equals(target.get()) ? answer : claimAndSend(new Claim(successor, source), call, newIds);
-        }
-        return answer;
+        return claimAndSend(new Claim(target.get(), source), call, newIds)
+                .thenCompose(answer -> answer.status() == 421 && source.isPresent()
+                        ? BlockingTasks.composeTask(
+                                true, () -> sendToSuccessor(target.get(), answer, source.get(), call, newIds))
+                        : completedFuture(answer));
+    }
+
+    /** {@code site} has moved, and its {@code former} domain has no record of {@code newIds}. Blocks. */
+    private CompletableFuture<Answer> sendToSuccessor(
+            Origin former, Answer formerAnswer, String site, Call call, List<String> newIds) {
+        federation.refreshDirectory();
+        Origin successor = origins.getOrigin(federation.findOrigin(site));
+        return successor.equals(former)
+                ? completedFuture(formerAnswer)
+                : claimAndSend(new Claim(successor, Optional.of(site)), call, newIds);
     }
 
     /** The body has no source, or names an ID that no origin has. Any broker rejects that, and names the field. */
-    private Answer rejectUnroutable(Call call, Optional<String> source) {
+    private CompletableFuture<Answer> rejectUnroutable(Call call, Optional<String> source) {
         if (source.isPresent()) {
-            return Answer.createProblem(400, "source '" + source.get() + "' is not a site in the directory");
+            throw new Rejection(400, "source '" + source.get() + "' is not a site in the directory");
         }
-        return origins.sendToAny(call);
+        return BlockingTasks.startTask(() -> origins.sendToAny(call));
     }
 
     /** A retry gets its outcome there, also after its site has moved. A different request must not reuse the ID elsewhere. */
-    private Answer sendToOwner(Origin owner, Call call, List<String> newIds) {
-        Answer answer = sendAndIndex(owner, call, newIds);
-        return answer.status() == 421 && newIds.stream().anyMatch(owner::hasRequest)
-                ? Answer.createProblem(422, "a request ID was used with different parameters, at " + owner.getId())
-                : answer;
+    private CompletableFuture<Answer> sendToOwner(Origin owner, Call call, List<String> newIds) {
+        return sendAndIndex(owner, call, newIds)
+                .thenApply(answer -> answer.status() == 421
+                                && newIds.stream()
+                                        .map(Origin::computeFingerprint)
+                                        .anyMatch(owner::hasRequest)
+                        ? Answer.createProblem(
+                                422, "a request ID was used with different parameters, at " + owner.getId())
+                        : answer);
     }
 
-    private Answer claimAndSend(Claim claim, Call call, List<String> newIds) {
+    private CompletableFuture<Answer> claimAndSend(Claim claim, Call call, List<String> newIds) {
         synchronized (claims) {
             for (String id : newIds) {
                 Claim other = claims.get(id);
@@ -185,17 +209,18 @@ final class CallRouter {
     }
 
     /** A call without an answer keeps its claims, since the origin may have recorded it. */
-    private Answer sendAndIndex(Origin origin, Call call, List<String> newIds) {
-        Answer answer = origin.sendCall(call);
-        for (String id : newIds) {
-            if (RECORDED_STATUSES.contains(answer.status())) {
-                origin.addRequest(id);
+    private CompletableFuture<Answer> sendAndIndex(Origin origin, Call call, List<String> newIds) {
+        return origin.startCall(call).thenApply(answer -> {
+            for (String id : newIds) {
+                if (RECORDED_STATUSES.contains(answer.status())) {
+                    origin.addRequest(id);
+                }
+                if (answer.status() != 429) {
+                    claims.computeIfPresent(id, (_, claim) -> claim.origin.equals(origin) ? null : claim);
+                }
             }
-            if (answer.status() != 429) {
-                claims.computeIfPresent(id, (_, claim) -> claim.origin.equals(origin) ? null : claim);
-            }
-        }
-        return answer;
+            return answer;
+        });
     }
 
     /** The domain that cluster.json lists comes first even after a move, so that no restart sends a retry elsewhere. */
@@ -211,9 +236,16 @@ final class CallRouter {
     }
 
     private List<Origin> listIndexedOrigins(String requestId) {
+        long fingerprint = Origin.computeFingerprint(requestId);
         return origins.listAll().stream()
-                .filter(origin -> origin.hasRequest(requestId))
+                .filter(origin -> origin.hasRequest(fingerprint))
                 .toList();
+    }
+
+    /** Returns whether {@link #findOriginOfRequest} asks no origin. Once true, it stays true. */
+    private boolean isResolvedByIndex(String requestId) {
+        return origins.listAll().stream().allMatch(Origin::isIndexed)
+                && !listIndexedOrigins(requestId).isEmpty();
     }
 
     private Optional<Origin> findOriginOfRequest(String requestId) {

@@ -3,12 +3,18 @@ package io.bwbroker.cli.gateway;
 import com.google.common.net.HostAndPort;
 import io.bwbroker.cli.console.ConsoleHandler;
 import io.bwbroker.cli.console.ConsoleOptions;
+import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.Connection;
 import io.bwbroker.client.FederationClient;
+import io.bwbroker.node.network.Transports;
+import io.netty.channel.EventLoopGroup;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -17,6 +23,8 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "gateway", description = "Serves a customer's calls, events, webhooks and console for all its origins.")
 public final class GatewayCommand implements Callable<Integer> {
+    private static final int EVENT_LOOP_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
+
     @Mixin
     private Connection connection = new Connection();
 
@@ -41,12 +49,21 @@ public final class GatewayCommand implements Callable<Integer> {
             description = "Holds its CA, tokens and subscriptions. Default: gateway/CUSTOMER in --dir.")
     private @Nullable Path stateDirectory;
 
+    @Option(
+            names = "--warm-up",
+            paramLabel = "SECONDS",
+            description = "The time limit of its warm-up, during which it already serves. Default: ${DEFAULT-VALUE}.")
+    private int warmUpTimeoutS = 10;
+
     @Spec
     private CommandSpec command = CommandSpec.create();
 
     /** Serves until the process ends. Nothing needs a shutdown, since the gateway must survive a kill anyway. */
     @Override
     public Integer call() throws Exception {
+        if (warmUpTimeoutS < 0) {
+            throw new CommandException("--warm-up must be at least 0, but is " + warmUpTimeoutS);
+        }
         String customer = connection.getCustomer();
         GatewayFiles files = new GatewayFiles(
                 stateDirectory != null
@@ -59,16 +76,16 @@ public final class GatewayCommand implements Callable<Integer> {
         String url = "https://" + HostAndPort.fromParts(host, server.getPort());
 
         FederationClient federation = connection.openFederation();
-        Origins origins =
-                new Origins(connection, federation.getClientsByOrigin().keySet());
+        EventLoopGroup eventLoops = Transports.createEventLoops("origins", EVENT_LOOP_COUNT);
+        Origins origins = new Origins(connection.collectCustomerTokens(), eventLoops);
         MergedEvents events = new MergedEvents(origins);
         SubscriptionStore subscriptions = new SubscriptionStore(files);
         ConsoleOptions consoleOptions = new ConsoleOptions();
         consoleOptions.view = ConsoleOptions.View.CUSTOMER;
         ConsoleHandler console = new ConsoleHandler(connection, consoleOptions, /* isShared= */ true, () -> {});
-        ApiRoutes routes = new ApiRoutes(
+        Function<CallRouter, ApiRoutes> routesFactory = router -> new ApiRoutes(
                 origins,
-                new CallRouter(origins, federation, connection.getManifest()),
+                router,
                 events,
                 new SubscriptionCalls(subscriptions, origins),
                 new StatementCall(origins, federation),
@@ -76,7 +93,17 @@ public final class GatewayCommand implements Callable<Integer> {
 
         origins.startFollowing();
         new WebhookSender(subscriptions, events, customer).start(files);
-        server.start(new GatewayHandler(files, routes, console));
+        ApiRoutes routes = routesFactory.apply(new CallRouter(origins, federation, connection.collectOriginsBySite()));
+        server.start(new GatewayHandler(files::getTokenHashes, routes, console));
+        if (warmUpTimeoutS > 0) {
+            try {
+                new WarmUp(files, Duration.ofSeconds(warmUpTimeoutS))
+                        .relayMockCalls(federation, routesFactory, console);
+            } catch (Exception failure) {
+                LoggerFactory.getLogger(GatewayCommand.class)
+                        .warn("The warm-up has failed, so the first calls will be slower", failure);
+            }
+        }
         PrintWriter output = command.commandLine().getOut();
         output.println("Gateway: " + url);
         output.println("CA file: " + files.getCaFile());

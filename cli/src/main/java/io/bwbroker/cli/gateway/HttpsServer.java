@@ -21,10 +21,12 @@ import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.server.handler.ErrorHandler;
+import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
 
 /** HTTP/1.1 and HTTP/2 over TLS. */
-final class HttpsServer {
+final class HttpsServer implements AutoCloseable {
     /** It exceeds the longest wait for an event. */
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(90);
     /** The cursor of the events has about 12 bytes for each origin. */
@@ -32,7 +34,7 @@ final class HttpsServer {
 
     private static final int MAX_CONNECTION_COUNT = 4096;
 
-    private final Server server = new Server();
+    private final Server server = new Server(createThreadPool());
     private final ServerConnector connector;
 
     HttpsServer(String host, int port, CertifiedKey identity) throws IOException, GeneralSecurityException {
@@ -87,11 +89,25 @@ final class HttpsServer {
     }
 
     void start(Handler handler) throws Exception {
+        // Otherwise Jetty assumes that a handler blocks, and passes each request to another thread.
+        server.setDynamic(false);
         server.setHandler(handler);
         server.start();
     }
 
     void awaitStop() throws InterruptedException {
         server.join();
+    }
+
+    @Override
+    public void close() {
+        LifeCycle.stop(server);
+    }
+
+    /** Without reserved threads, a selector handles the requests that it has read, and wakes no thread to replace it. */
+    private static QueuedThreadPool createThreadPool() {
+        QueuedThreadPool threadPool = new QueuedThreadPool();
+        threadPool.setReservedThreads(0);
+        return threadPool;
     }
 }

@@ -4,13 +4,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.bwbroker.cli.gateway.Answer.Rejection;
+import io.bwbroker.cli.support.session.DomainSession;
+import io.bwbroker.cli.support.session.NodeResponse;
 import io.bwbroker.client.BrokerException;
-import io.bwbroker.client.RelayClient;
-import java.net.http.HttpResponse;
+import io.bwbroker.client.OutcomeUnknownException;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.util.AsciiString;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import org.agrona.collections.LongHashSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,13 +26,15 @@ final class Origin {
     static final String HEADER = "Broker-Origin";
 
     private static final Logger LOG = LoggerFactory.getLogger(Origin.class);
+    private static final List<AsciiString> RELAYED_HEADERS =
+            List.of(HttpHeaderNames.CONTENT_TYPE, HttpHeaderNames.RETRY_AFTER);
     private static final int EVENT_PAGE_SIZE = 1000;
     private static final int POLL_WAIT_S = 4;
     /** Each poll costs the origin a log entry, and would return at once during a burst. */
     private static final Duration POLL_PAUSE = Duration.ofMillis(250);
 
     private final String id;
-    private final RelayClient client;
+    private final DomainSession session;
 
     @GuardedBy("this")
     private final LongHashSet requestIdFingerprints = new LongHashSet();
@@ -36,9 +43,9 @@ final class Origin {
     private volatile boolean isDown;
     private volatile boolean isIndexed;
 
-    Origin(String id, RelayClient client) {
+    Origin(String id, DomainSession session) {
         this.id = id;
-        this.client = client;
+        this.session = session;
     }
 
     String getId() {
@@ -59,12 +66,20 @@ final class Origin {
         return isIndexed;
     }
 
-    synchronized boolean hasRequest(String requestId) {
-        return requestIdFingerprints.contains(computeFingerprint(requestId));
+    /** @param fingerprint of the request ID, from {@link #computeFingerprint} */
+    synchronized boolean hasRequest(long fingerprint) {
+        return requestIdFingerprints.contains(fingerprint);
     }
 
     synchronized void addRequest(String requestId) {
         requestIdFingerprints.add(computeFingerprint(requestId));
+    }
+
+    /** The result completes on an event loop, so what depends on it must not block. */
+    CompletableFuture<Answer> startCall(Call call) {
+        return new RelayedCall(call.method(), Call.formatTarget(call.path(), call.query()), call.body())
+                .start(id, session)
+                .thenApply(this::createAnswer);
     }
 
     Answer sendCall(Call call) {
@@ -76,15 +91,31 @@ final class Origin {
     }
 
     Answer sendCall(String method, String target, byte[] body) {
-        HttpResponse<byte[]> response = client.relayCall(method, target, body);
-        if (response.statusCode() == 401) {
+        RelayedCall call = new RelayedCall(method, target, body);
+        try {
+            return createAnswer(call.start(id, session).get());
+        } catch (ExecutionException failure) {
+            throw failure.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(failure);
+        } catch (InterruptedException interruption) {
+            call.cancel();
+            Thread.currentThread().interrupt();
+            throw new OutcomeUnknownException("interrupted before a final answer", interruption);
+        }
+    }
+
+    private Answer createAnswer(NodeResponse response) {
+        if (response.status() == 401) {
             throw new BrokerException("domain " + id + " has rejected the customer token in cluster.json");
         }
-        Map<String, String> headers = new HashMap<>(Map.of(HEADER, id));
-        for (String name : List.of("Content-Type", "Retry-After")) {
-            response.headers().firstValue(name).ifPresent(value -> headers.put(name, value));
+        Map<String, String> headers = new HashMap<>();
+        headers.put(HEADER, id);
+        for (AsciiString name : RELAYED_HEADERS) {
+            CharSequence value = response.headers().get(name);
+            if (value != null) {
+                headers.put(name.toString(), value.toString());
+            }
         }
-        return new Answer(response.statusCode(), headers, response.body());
+        return new Answer(response.status(), headers, response.body());
     }
 
     JsonNode fetchEvents(long afterSeq, int waitS) {
@@ -109,7 +140,6 @@ final class Origin {
                 LOG.warn("Domain {} has answered a poll of its events with {}", id, rejection.answer.status());
                 Thread.sleep(Duration.ofSeconds(1));
             } catch (BrokerException failure) {
-
                 markDown(String.valueOf(failure.getMessage()));
             }
             onChange.run();
@@ -118,7 +148,7 @@ final class Origin {
     }
 
     /** Returns whether the page was full. */
-    private boolean indexNextEvents() {
+    boolean indexNextEvents() {
         JsonNode page = fetchEvents(lastSeq, isIndexed && !isDown ? POLL_WAIT_S : 0);
         page.path("events").forEach(event -> addRequest(event.path("request_id").asText()));
         lastSeq = page.path("next").asLong();
@@ -133,7 +163,7 @@ final class Origin {
         return isFull;
     }
 
-    private static long computeFingerprint(String requestId) {
+    static long computeFingerprint(String requestId) {
         return Hashing.farmHashFingerprint64().hashUnencodedChars(requestId).asLong();
     }
 }

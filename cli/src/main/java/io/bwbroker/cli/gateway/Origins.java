@@ -4,16 +4,17 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.util.concurrent.Monitor;
 import io.bwbroker.cli.gateway.Answer.Rejection;
-import io.bwbroker.cli.support.ClusterManifest.Domain;
-import io.bwbroker.cli.support.Connection;
+import io.bwbroker.cli.support.session.ConnectionPolicy;
+import io.bwbroker.cli.support.session.DomainSession;
 import io.bwbroker.client.BrokerException;
-import io.bwbroker.client.RelayClient;
+import io.bwbroker.client.DomainEndpoint;
+import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -28,8 +29,6 @@ import java.util.function.Function;
 
 /** All origins of the customer. Thread-safe. */
 final class Origins {
-    /** Between the 6 s in which a live node answers and the 8 s after which the Java client gives up on the gateway. */
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(7);
     /** How long a call to several origins waits for one that is not yet known to be down. It covers a failover. */
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
 
@@ -40,14 +39,16 @@ final class Origins {
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Monitor changes = new Monitor();
 
-    Origins(Connection connection, Set<String> domainIds) {
-        for (Domain domain : connection.getManifest().domains()) {
-            if (domainIds.contains(domain.id())) {
-                String token = domain.customerTokens().getOrDefault(connection.getCustomer(), "");
-                RelayClient client = new RelayClient(connection.createEndpoint(domain), token, CALL_TIMEOUT);
-                originsById.put(domain.id(), new Origin(domain.id(), client));
-            }
-        }
+    /** Starts to connect to every node. */
+    Origins(Map<DomainEndpoint, String> tokens, EventLoopGroup eventLoops) {
+        List<DomainSession> sessions = new ArrayList<>();
+        tokens.forEach((domain, token) -> {
+            var session = new DomainSession(
+                    domain, token, eventLoops.next(), RelayedCall.POLICY, ConnectionPolicy.LONG_LIVED);
+            sessions.add(session);
+            originsById.put(domain.id(), new Origin(domain.id(), session));
+        });
+        DomainSession.startTimers(sessions);
     }
 
     /** Returns once every origin is indexed, or after the silence timeout. */

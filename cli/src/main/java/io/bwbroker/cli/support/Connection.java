@@ -9,6 +9,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -103,10 +104,7 @@ public final class Connection {
 
     private FederationClient openFederation(String customerId) {
         Map<String, BrokerClient> clients = new HashMap<>();
-        Map<String, String> originsBySite = new HashMap<>();
         for (Domain domain : getManifest().domains()) {
-            Objects.requireNonNullElse(domain.sites(), List.<String>of())
-                    .forEach(site -> originsBySite.put(site, domain.id()));
             String token = getCustomerTokens(domain).get(customerId);
             if (token != null) {
                 BrokerClient client = new BrokerClient(createEndpoint(domain), token, getTimeout());
@@ -115,7 +113,29 @@ public final class Connection {
                 clients.put(domain.id(), client);
             }
         }
-        return new FederationClient(clients, originsBySite);
+        return new FederationClient(clients, collectOriginsBySite());
+    }
+
+    /** Returns the domain ID of each site that cluster.json lists. */
+    public Map<String, String> collectOriginsBySite() {
+        Map<String, String> originsBySite = new HashMap<>();
+        for (Domain domain : getManifest().domains()) {
+            Objects.requireNonNullElse(domain.sites(), List.<String>of())
+                    .forEach(site -> originsBySite.put(site, domain.id()));
+        }
+        return originsBySite;
+    }
+
+    /** Returns the customer's token for every domain in which it has one, in the order of the file. */
+    public Map<DomainEndpoint, String> collectCustomerTokens() {
+        Map<DomainEndpoint, String> tokens = new LinkedHashMap<>();
+        for (Domain domain : getManifest().domains()) {
+            String token = getCustomerTokens(domain).get(getCustomer());
+            if (token != null) {
+                tokens.put(createEndpoint(domain), token);
+            }
+        }
+        return tokens;
     }
 
     /** Opens a client for every domain that has an operator token, by domain ID. The result may be empty. */

@@ -2,7 +2,7 @@ package io.bwbroker.lab.bench;
 
 import static io.bwbroker.lab.bench.BenchCommand.requireRange;
 
-import io.bwbroker.lab.load.RetryPolicy;
+import io.bwbroker.cli.support.session.RetryPolicy;
 import picocli.CommandLine.Option;
 
 /** The command-line form of {@link RetryPolicy}. */

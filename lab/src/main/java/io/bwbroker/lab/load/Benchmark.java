@@ -2,6 +2,7 @@ package io.bwbroker.lab.load;
 
 import io.bwbroker.cli.support.ClusterManifest;
 import io.bwbroker.cli.support.Connection;
+import io.bwbroker.cli.support.session.RetryPolicy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

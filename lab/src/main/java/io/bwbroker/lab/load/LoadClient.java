@@ -1,25 +1,20 @@
 package io.bwbroker.lab.load;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.bwbroker.cli.support.ClusterManifest;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.Connection;
+import io.bwbroker.cli.support.session.ConnectionPolicy;
+import io.bwbroker.cli.support.session.DomainSession;
+import io.bwbroker.cli.support.session.NodeResponse;
+import io.bwbroker.cli.support.session.OpenCall;
+import io.bwbroker.cli.support.session.RetryPolicy;
 import io.bwbroker.client.DomainEndpoint;
 import io.bwbroker.node.network.Transports;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.handler.ssl.ApplicationProtocolConfig;
-import io.netty.handler.ssl.ApplicationProtocolNames;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +22,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,15 +29,7 @@ import org.jspecify.annotations.Nullable;
  * {@code Broker-Leader} and repeats calls as its {@link RetryPolicy} says. Thread-safe.
  */
 public final class LoadClient implements AutoCloseable {
-    static final ApplicationProtocolConfig HTTP2_ONLY = new ApplicationProtocolConfig(
-            ApplicationProtocolConfig.Protocol.ALPN,
-            ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
-            ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-            ApplicationProtocolNames.HTTP_2);
-
     private static final int THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
-    private static final int TIMER_PERIOD_MS = 20;
-    private static final int CONNECT_TIMEOUT_MS = 2_000;
     private static final int ALL_NODES_TIMEOUT_S = 3;
     private static final int ANY_NODE_TIMEOUT_S = 15;
 
@@ -64,7 +49,7 @@ public final class LoadClient implements AutoCloseable {
     }
 
     /** Sees every response, including those to duplicates of a finished call. */
-    static final class Observer {
+    private static final class Observer {
         private final @Nullable Consumer<Answer> history;
         private final LongAdder pendingCount = new LongAdder();
         private final LongAdder overloadedCount = new LongAdder();
@@ -92,6 +77,44 @@ public final class LoadClient implements AutoCloseable {
         }
     }
 
+    private final class ObservedCall extends OpenCall {
+        private final LoadCall call;
+        private final Consumer<Answer> callback;
+
+        ObservedCall(LoadCall call, Consumer<Answer> callback) {
+            super(
+                    call.kind().method,
+                    call.kind().pathPrefix + call.requestId(),
+                    call.body().getBytes(UTF_8));
+            this.call = call;
+            this.callback = callback;
+        }
+
+        @Override
+        protected void handleFinalResponse(NodeResponse response) {
+            callback.accept(createAnswer(response));
+        }
+
+        @Override
+        protected void recordResponse(NodeResponse response) {
+            observer.recordAnswer(createAnswer(response));
+        }
+
+        @Override
+        protected void recordResend() {
+            observer.recordResend();
+        }
+
+        @Override
+        protected boolean allowsInjectedFaults() {
+            return call.kind() == LoadCall.Kind.RESERVE;
+        }
+
+        private Answer createAnswer(NodeResponse response) {
+            return new Answer(call, response.status(), response.body(), response.sentNanos(), response.receivedNanos());
+        }
+    }
+
     /** {@code history}, if not null, receives every response about a reservation, on an event loop. */
     public LoadClient(Connection connection, RetryPolicy policy, @Nullable Consumer<Answer> history) {
         this(connection, policy, history, THREAD_COUNT);
@@ -111,49 +134,22 @@ public final class LoadClient implements AutoCloseable {
             RetryPolicy policy,
             @Nullable Consumer<Answer> history,
             int threadCount) {
-        eventLoops = new MultiThreadIoEventLoopGroup(
-                threadCount, new DefaultThreadFactory("load-client", true), Transports.createIoHandlerFactory());
+        eventLoops = Transports.createEventLoops("load-client", threadCount);
         observer = new Observer(history);
-        Bootstrap template = new Bootstrap()
-                .channel(Transports.getSocketChannelClass())
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
-        Map<EventLoop, List<DomainSession>> sessionsByLoop = new HashMap<>();
-        tokens.forEach((domain, token) -> {
-            EventLoop loop = eventLoops.next();
-            var session = new DomainSession(domain, token, createSslContext(domain), template, loop, policy, observer);
-            sessions.put(domain.id(), session);
-            sessionsByLoop.computeIfAbsent(loop, _ -> new ArrayList<>()).add(session);
-        });
-        sessionsByLoop.forEach((loop, loopSessions) -> loop.scheduleWithFixedDelay(
-                () -> loopSessions.forEach(session -> session.runTimers(System.nanoTime())),
-                0,
-                TIMER_PERIOD_MS,
-                MILLISECONDS));
+        tokens.forEach((domain, token) -> sessions.put(
+                domain.id(), new DomainSession(domain, token, eventLoops.next(), policy, ConnectionPolicy.LOAD_TEST)));
+        sessions.values().forEach(DomainSession::checkCaFile);
+        DomainSession.startTimers(sessions.values());
     }
 
     private static Map<DomainEndpoint, String> collectTokens(Connection connection) {
         String customer = connection.getCustomer();
-        Map<DomainEndpoint, String> tokens = new LinkedHashMap<>();
         for (ClusterManifest.Domain domain : connection.getManifest().domains()) {
-            String token = domain.customerTokens().get(customer);
-            if (token == null) {
+            if (!domain.customerTokens().containsKey(customer)) {
                 throw new CommandException("domain " + domain.id() + " has no token for customer " + customer);
             }
-            tokens.put(connection.createEndpoint(domain), token);
         }
-        return tokens;
-    }
-
-    private static SslContext createSslContext(DomainEndpoint domain) {
-        try {
-            return SslContextBuilder.forClient()
-                    .trustManager(domain.caFile().toFile())
-                    .applicationProtocolConfig(HTTP2_ONLY)
-                    .build();
-        } catch (SSLException | IllegalArgumentException failure) {
-            throw new CommandException(
-                    "cannot load ca_file " + domain.caFile() + " of domain " + domain.id() + ": " + failure, failure);
-        }
+        return connection.collectCustomerTokens();
     }
 
     /** Waits briefly for a connection to every node, and fails if some domain has none at all. */
@@ -161,35 +157,29 @@ public final class LoadClient implements AutoCloseable {
         long startNanos = System.nanoTime();
         for (var entry : sessions.entrySet()) {
             DomainSession session = entry.getValue();
-            while (!querySession(session, DomainSession::isFullyConnected)) {
+            while (!session.runQuery(DomainSession::isFullyConnected)) {
                 long elapsedNanos = System.nanoTime() - startNanos;
                 if (elapsedNanos > SECONDS.toNanos(ALL_NODES_TIMEOUT_S)
-                        && querySession(session, DomainSession::countUsableNodes) > 0) {
+                        && session.runQuery(DomainSession::countUsableNodes) > 0) {
                     break;
                 }
                 if (elapsedNanos > SECONDS.toNanos(ANY_NODE_TIMEOUT_S)) {
                     throw new CommandException("cannot connect to domain " + entry.getKey() + " ("
-                            + querySession(session, DomainSession::describeNodes) + "); is the cluster up?");
+                            + session.runQuery(DomainSession::describeNodes) + "); is the cluster up?");
                 }
-                Thread.sleep(TIMER_PERIOD_MS);
+                Thread.sleep(DomainSession.TIMER_PERIOD_MS);
             }
         }
     }
 
-    private static <T> T querySession(DomainSession session, Function<DomainSession, T> query) {
-        return CompletableFuture.supplyAsync(() -> query.apply(session), session.eventLoop)
-                .join();
-    }
-
     EventLoop getEventLoop(String domain) {
-        return Objects.requireNonNull(sessions.get(domain), domain).eventLoop;
+        return Objects.requireNonNull(sessions.get(domain), domain).getEventLoop();
     }
 
     /** Starts {@code call}. {@code callback} receives its final answer on an event loop, and must not block. */
     public void sendCall(LoadCall call, Consumer<Answer> callback) {
         DomainSession session = Objects.requireNonNull(sessions.get(call.domain()), call.domain());
-        var openCall = new DomainSession.OpenCall(call, callback);
-        session.eventLoop.execute(() -> session.startCall(openCall));
+        session.submitCall(new ObservedCall(call, callback));
     }
 
     public CompletableFuture<Answer> sendCall(LoadCall call) {

@@ -1,6 +1,7 @@
 package io.bwbroker.lab.load;
 
 import com.google.common.collect.Maps;
+import io.bwbroker.cli.support.session.NodeResponse;
 import io.bwbroker.lab.load.LoadReport.Percentiles;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -81,13 +82,13 @@ final class LoadStatistics {
             second.shed++;
             shedLatencyMicros.recordValue(micros);
             isTimed = false;
-        } else if (status == 200 || status == Answer.ABANDONED) {
+        } else if (status == 200 || status == NodeResponse.ABANDONED) {
             otherCount++;
-            abandonedCount += status == Answer.ABANDONED ? 1 : 0;
+            abandonedCount += status == NodeResponse.ABANDONED ? 1 : 0;
             isTimed = false;
         } else {
             second.failed++;
-            String cause = status == Answer.TIMED_OUT ? "no final answer" : "HTTP " + status;
+            String cause = status == NodeResponse.TIMED_OUT ? "no final answer" : "HTTP " + status;
             errors.merge(answer.call().kind().method + " " + cause, 1L, Long::sum);
         }
         if (isTimed) {

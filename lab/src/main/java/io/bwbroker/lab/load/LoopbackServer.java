@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.bwbroker.cli.support.session.CloseOnError;
+import io.bwbroker.cli.support.session.NodeConnector;
 import io.bwbroker.client.DomainEndpoint;
 import io.bwbroker.node.security.CertificateAuthority;
 import io.bwbroker.node.security.CertifiedKey;
@@ -52,10 +54,14 @@ final class LoopbackServer implements AutoCloseable {
     }
 
     LoopbackServer(int nodeCount, Responder responder) throws IOException {
+        this(nodeCount, HOST, responder);
+    }
+
+    LoopbackServer(int nodeCount, String certifiedHost, Responder responder) throws IOException {
         CertificateAuthority authority = CertificateAuthority.create(DOMAIN);
-        CertifiedKey identity = authority.issueNodeCertificate(DOMAIN, DOMAIN, HOST);
+        CertifiedKey identity = authority.issueNodeCertificate(DOMAIN, DOMAIN, certifiedHost);
         SslContext sslContext = SslContextBuilder.forServer(identity.key(), identity.certificate())
-                .applicationProtocolConfig(LoadClient.HTTP2_ONLY)
+                .applicationProtocolConfig(NodeConnector.HTTP2_ONLY)
                 .build();
         List<URI> urls = new ArrayList<>();
         for (int index = 0; index < nodeCount; index++) {

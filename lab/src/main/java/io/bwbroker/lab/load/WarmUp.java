@@ -1,5 +1,6 @@
 package io.bwbroker.lab.load;
 
+import io.bwbroker.cli.support.session.RetryPolicy;
 import io.bwbroker.client.DomainEndpoint;
 import java.io.IOException;
 import java.time.Duration;

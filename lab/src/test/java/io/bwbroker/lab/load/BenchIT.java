@@ -3,6 +3,7 @@ package io.bwbroker.lab.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.bwbroker.cli.support.session.RetryPolicy;
 import io.bwbroker.client.Json;
 import io.bwbroker.lab.audit.Audit;
 import io.bwbroker.lab.audit.AuditReport;

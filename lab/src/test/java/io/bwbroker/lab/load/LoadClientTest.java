@@ -3,6 +3,8 @@ package io.bwbroker.lab.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.bwbroker.cli.support.session.NodeResponse;
+import io.bwbroker.cli.support.session.RetryPolicy;
 import io.bwbroker.client.DomainEndpoint;
 import io.bwbroker.lab.load.LoopbackServer.Responder;
 import io.bwbroker.lab.load.LoopbackServer.Response;
@@ -152,7 +154,7 @@ class LoadClientTest {
 
         assertThat(report.errors()).isEqualTo(Map.of("PUT no final answer", 1L));
         assertThat(report.latency().p99Ms()).isGreaterThanOrEqualTo(200);
-        assertThat(history).map(Answer::status).containsExactly(Answer.TIMED_OUT);
+        assertThat(history).map(Answer::status).containsExactly(NodeResponse.TIMED_OUT);
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -23,8 +24,10 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Creates a node's sockets, on epoll where it is available and on NIO elsewhere. */
@@ -48,8 +51,12 @@ public final class Transports {
 
     /** Returns a loop with a daemon thread of its own. */
     public static EventLoop createEventLoop(String threadName) {
-        return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName, true), createIoHandlerFactory())
-                .next();
+        return createEventLoops(threadName, 1).next();
+    }
+
+    public static EventLoopGroup createEventLoops(String threadName, int threadCount) {
+        return new MultiThreadIoEventLoopGroup(
+                threadCount, new DefaultThreadFactory(threadName, true), createIoHandlerFactory());
     }
 
     public static Class<? extends SocketChannel> getSocketChannelClass() {
@@ -72,6 +79,12 @@ public final class Transports {
      */
     public static Bootstrap createClientBootstrap(NodeConfig config, EventLoop eventLoop) {
         return createClientBootstrap(LocalAddresses.resolve(config), InetAddress::getAllByName, eventLoop);
+    }
+
+    /** As {@link #createClientBootstrap(NodeConfig, EventLoop)}, but the kernel selects the source addresses. */
+    public static Bootstrap createClientBootstrap(EventLoop eventLoop) {
+        LocalAddresses wildcard = new LocalAddresses(List.of(new InetSocketAddress(0).getAddress()));
+        return createClientBootstrap(wildcard, InetAddress::getAllByName, eventLoop);
     }
 
     static Bootstrap createClientBootstrap(

@@ -1,9 +1,9 @@
-package io.bwbroker.lab.load;
+package io.bwbroker.cli.support.session;
 
 import io.bwbroker.client.RetryRules;
 
 /**
- * How {@link LoadClient} addresses calls, and where it departs from {@link RetryRules}. A repeated call always keeps its request ID.
+ * How {@link DomainSession} addresses calls, and where it departs from {@link RetryRules}. A repeated call always keeps its request ID.
  *
  * @param anyNode send to a random node of the domain instead of its leader
  * @param retryOverload repeat a call that got 429; otherwise 429 is its final answer
@@ -13,7 +13,7 @@ import io.bwbroker.client.RetryRules;
  *     cancelled and repeated; 0 for no client timeout
  * @param duplicatePercent the share of calls that are sent to every node of the domain at once
  * @param abandonPercent the share of calls that are cancelled within {@code minTimeoutMs} and never repeated
- * @param deadlineMs when a call without a final answer ends as {@link Answer#TIMED_OUT}
+ * @param deadlineMs when a call without a final answer ends as {@link NodeResponse#TIMED_OUT}
  */
 public record RetryPolicy(
         boolean anyNode,
@@ -31,5 +31,19 @@ public record RetryPolicy(
     public static RetryPolicy createDefault(int deadlineMs) {
         return new RetryPolicy(
                 false, true, deadlineMs, (int) RetryRules.SILENCE_TIMEOUT.toMillis(), 0, 0, 0, 0, deadlineMs);
+    }
+
+    /** As {@link #createDefault}, but a request to a node that is not silent is awaited for {@code deadlineMs}, and then cancelled. */
+    public static RetryPolicy createSingleTimeout(int deadlineMs) {
+        return new RetryPolicy(
+                false,
+                true,
+                deadlineMs,
+                (int) RetryRules.SILENCE_TIMEOUT.toMillis(),
+                deadlineMs,
+                deadlineMs,
+                0,
+                0,
+                deadlineMs);
     }
 }

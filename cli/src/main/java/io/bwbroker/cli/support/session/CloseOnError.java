@@ -1,14 +1,14 @@
-package io.bwbroker.lab.load;
+package io.bwbroker.cli.support.session;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.function.Consumer;
 
 /** Ends a pipeline: reports an exception to {@code listener} instead of the log, and closes the connection. */
-final class CloseOnError extends ChannelInboundHandlerAdapter {
+public final class CloseOnError extends ChannelInboundHandlerAdapter {
     private final Consumer<Throwable> listener;
 
-    CloseOnError(Consumer<Throwable> listener) {
+    public CloseOnError(Consumer<Throwable> listener) {
         this.listener = listener;
     }
 

@@ -1,25 +1,30 @@
-package io.bwbroker.lab.load;
+package io.bwbroker.cli.support.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.bwbroker.client.DomainEndpoint;
 import io.bwbroker.client.RetryRules;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.SslContext;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Sends calls to the nodes of one domain until each has a final answer. Confined to {@link #eventLoop}. */
-final class DomainSession {
+/**
+ * Sends calls to the nodes of one domain until each has a final answer, without blocking. It keeps an HTTP/2 connection open to every
+ * node, and follows {@code Broker-Leader}. Confined to its event loop, unless a method says otherwise.
+ */
+public final class DomainSession {
+    public static final int TIMER_PERIOD_MS = 20;
+
     private static final int RESPONSE_TIMEOUT_MS = (int) RetryRules.RESPONSE_TIMEOUT.toMillis();
 
     /** Below a node's limit on streams. Further calls wait here, where they cost nothing and cannot time out. */
@@ -28,56 +33,66 @@ final class DomainSession {
     /** An extended silence timeout lasts for this multiple of itself. */
     private static final int SILENCE_RESET_FACTOR = 4;
 
-    final EventLoop eventLoop;
-
+    private final EventLoop eventLoop;
+    private final NodeConnector connector;
     private final List<NodeConnection> connections;
     private final RetryPolicy policy;
-    private final LoadClient.Observer observer;
     private final Deque<OpenCall> unsentCalls = new ArrayDeque<>();
     private @Nullable NodeConnection leader;
     private int awaitedCount;
     private Duration silenceTimeout;
     private long lastSilenceNanos = System.nanoTime();
 
-    static final class OpenCall {
-        final LoadCall call;
-        final Consumer<Answer> callback;
-        final long startNanos = System.nanoTime();
-        boolean abandoned;
-        boolean finished;
-        int awaitedExchangeCount;
-
-        OpenCall(LoadCall call, Consumer<Answer> callback) {
-            this.call = call;
-            this.callback = callback;
-        }
-
-        long getAgeMs() {
-            return NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-        }
-    }
-
-    DomainSession(
+    /** It connects once {@link #startTimers} has been called. */
+    public DomainSession(
             DomainEndpoint domain,
             String token,
-            SslContext sslContext,
-            Bootstrap template,
             EventLoop eventLoop,
             RetryPolicy policy,
-            LoadClient.Observer observer) {
+            ConnectionPolicy connectionPolicy) {
         this.eventLoop = eventLoop;
         this.policy = policy;
-        this.observer = observer;
+        connector = new NodeConnector(domain, eventLoop, connectionPolicy.environment());
         silenceTimeout = Duration.ofMillis(policy.silenceTimeoutMs());
+        String authorization = domain.formatAuthorization(token);
         connections = domain.nodeUrls().stream()
-                .map(url -> new NodeConnection(this, url, token, sslContext, template.clone(eventLoop)))
+                .map(url -> new NodeConnection(this, url, authorization, connector, connectionPolicy))
                 .toList();
     }
 
-    void startCall(OpenCall openCall) {
-        boolean isReservation = openCall.call.kind() == LoadCall.Kind.RESERVE;
-        openCall.abandoned = isReservation && drawChance(policy.abandonPercent());
-        if (isReservation && drawChance(policy.duplicatePercent())) {
+    /** The sessions of one event loop share a timer, which ends with the loop. */
+    public static void startTimers(Collection<DomainSession> sessions) {
+        sessions.stream()
+                .collect(Collectors.groupingBy(DomainSession::getEventLoop))
+                .forEach((loop, loopSessions) -> loop.scheduleWithFixedDelay(
+                        () -> loopSessions.forEach(session -> session.runTimers(System.nanoTime())),
+                        0,
+                        TIMER_PERIOD_MS,
+                        MILLISECONDS));
+    }
+
+    /** Throws {@link io.bwbroker.client.BrokerException} if the CA file is invalid. Call it before {@link #startTimers}. */
+    public void checkCaFile() {
+        connector.loadSslContext();
+    }
+
+    public EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    /** Any thread may call it. */
+    public void submitCall(OpenCall openCall) {
+        eventLoop.execute(() -> startCall(openCall));
+    }
+
+    /** Runs {@code query} on the event loop, for another thread. */
+    public <T> T runQuery(Function<DomainSession, T> query) {
+        return CompletableFuture.supplyAsync(() -> query.apply(this), eventLoop).join();
+    }
+
+    private void startCall(OpenCall openCall) {
+        openCall.abandoned = openCall.allowsInjectedFaults() && drawChance(policy.abandonPercent());
+        if (openCall.allowsInjectedFaults() && drawChance(policy.duplicatePercent())) {
             connections.stream().filter(NodeConnection::isUsable).forEach(node -> sendExchange(openCall, node));
         }
         if (openCall.awaitedExchangeCount == 0) {
@@ -85,7 +100,7 @@ final class DomainSession {
         }
     }
 
-    void runTimers(long nowNanos) {
+    private void runTimers(long nowNanos) {
         while (awaitedCount < MAX_AWAITED_COUNT && !unsentCalls.isEmpty()) {
             sendCall(unsentCalls.remove());
         }
@@ -104,15 +119,15 @@ final class DomainSession {
         }
     }
 
-    long countUsableNodes() {
+    public long countUsableNodes() {
         return connections.stream().filter(NodeConnection::isUsable).count();
     }
 
-    boolean isFullyConnected() {
+    public boolean isFullyConnected() {
         return countUsableNodes() == connections.size();
     }
 
-    String describeNodes() {
+    public String describeNodes() {
         return connections.stream().map(NodeConnection::describeState).collect(Collectors.joining("; "));
     }
 
@@ -129,19 +144,21 @@ final class DomainSession {
     void handleResponse(Exchange exchange, NodeConnection connection) {
         OpenCall openCall = exchange.openCall;
         int status = exchange.status;
-        Answer answer = new Answer(openCall.call, status, exchange.body, exchange.sentNanos, System.nanoTime());
-        observer.recordAnswer(answer);
+        NodeResponse response =
+                new NodeResponse(status, exchange.headers, exchange.body, exchange.sentNanos, System.nanoTime());
+        openCall.recordResponse(response);
         boolean wasLastAwaited = stopAwaiting(exchange);
         if (status == 503 && connection == leader) {
             leader = null;
         }
-        long retryAfterMs = Math.min(SECONDS.toMillis(exchange.retryAfterS), policy.maxRetryDelayMs());
-        if (RetryRules.isLeaderless(status, exchange.hasLeaderHint)) {
+        int retryAfterS = exchange.headers.getInt(HttpHeaderNames.RETRY_AFTER, 0);
+        long retryAfterMs = Math.min(SECONDS.toMillis(retryAfterS), policy.maxRetryDelayMs());
+        if (RetryRules.isLeaderless(status, exchange.headers.contains(NodeConnection.BROKER_LEADER))) {
             connection.markLeaderless(retryAfterMs);
             retryAfterMs = connections.stream().anyMatch(NodeConnection::mayReachLeader) ? 0 : retryAfterMs;
         }
-        if (RetryRules.isFinal(status) || (status == 429 && !policy.retryOverload())) {
-            finishCall(openCall, answer);
+        if (openCall.isFinalStatus(status) || (status == 429 && !policy.retryOverload())) {
+            finishCall(openCall, response);
         } else if (wasLastAwaited) {
             repeatCall(openCall, retryAfterMs);
         }
@@ -149,7 +166,7 @@ final class DomainSession {
 
     void handleMissingResponse(Exchange exchange) {
         if (stopAwaiting(exchange)) {
-            observer.recordResend();
+            exchange.openCall.recordResend();
             repeatCall(exchange.openCall, 0);
         }
     }
@@ -166,12 +183,11 @@ final class DomainSession {
     }
 
     private void repeatCall(OpenCall openCall, long retryAfterMs) {
-        long nowNanos = System.nanoTime();
         if (openCall.abandoned || openCall.getAgeMs() > policy.deadlineMs()) {
-            int status = openCall.abandoned ? Answer.ABANDONED : Answer.TIMED_OUT;
-            Answer answer = new Answer(openCall.call, status, new byte[0], openCall.startNanos, nowNanos);
-            observer.recordAnswer(answer);
-            finishCall(openCall, answer);
+            int status = openCall.abandoned ? NodeResponse.ABANDONED : NodeResponse.TIMED_OUT;
+            NodeResponse response = NodeResponse.createMissing(status, openCall.startNanos);
+            openCall.recordResponse(response);
+            finishCall(openCall, response);
         } else if (!eventLoop.isShuttingDown()) {
             eventLoop.schedule(
                     () -> sendCall(openCall),
@@ -180,10 +196,10 @@ final class DomainSession {
         }
     }
 
-    private static void finishCall(OpenCall openCall, Answer answer) {
+    private static void finishCall(OpenCall openCall, NodeResponse response) {
         if (!openCall.finished) {
             openCall.finished = true;
-            openCall.callback.accept(answer);
+            openCall.handleFinalResponse(response);
         }
     }
 

@@ -1,16 +1,18 @@
-package io.bwbroker.lab.load;
+package io.bwbroker.cli.support.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.base.Throwables;
+import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.RetryRules;
 import io.bwbroker.node.http.transport.DeferredFlush;
 import io.bwbroker.node.http.transport.Http2Handlers;
-import io.netty.bootstrap.Bootstrap;
+import io.bwbroker.node.network.Channels;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Error;
@@ -18,7 +20,6 @@ import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
-import io.netty.handler.ssl.SslContext;
 import io.netty.util.AsciiString;
 import io.netty.util.collection.IntObjectHashMap;
 import java.net.URI;
@@ -29,20 +30,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The HTTP/2 connection to one node, reopened whenever it closes. Confined to the domain's event loop. */
 final class NodeConnection extends Http2EventAdapter {
+    static final AsciiString BROKER_LEADER = AsciiString.cached("broker-leader");
+
     private static final AsciiString HTTPS = AsciiString.cached("https");
     private static final AsciiString AUTHORIZATION = AsciiString.cached("authorization");
     private static final AsciiString CONTENT_TYPE = AsciiString.cached("content-type");
     private static final AsciiString JSON = AsciiString.cached("application/json");
-    private static final AsciiString RETRY_AFTER = AsciiString.cached("retry-after");
-    private static final AsciiString BROKER_LEADER = AsciiString.cached("broker-leader");
-    private static final long RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(100);
     private static final int WINDOW_BYTES = 16 << 20;
 
     private final DomainSession session;
     private final AsciiString url;
     private final AsciiString authority;
     private final AsciiString authorization;
-    private final Bootstrap bootstrap;
+    private final URI uri;
+    private final NodeConnector connector;
+    private final ConnectionPolicy policy;
     private final IntObjectHashMap<Exchange> exchanges = new IntObjectHashMap<>();
 
     private @Nullable Channel channel;
@@ -52,6 +54,7 @@ final class NodeConnection extends Http2EventAdapter {
     private @Nullable DeferredFlush flush;
     private int nextStreamId;
     private long reconnectNanos = System.nanoTime();
+    private long reconnectDelayNanos = ConnectionPolicy.MIN_RECONNECT_DELAY.toNanos();
     /** The last read, or the first request after an idle period. */
     private long activityNanos;
 
@@ -67,24 +70,15 @@ final class NodeConnection extends Http2EventAdapter {
     private boolean silent;
     private String lastError = "not connected yet";
 
-    NodeConnection(DomainSession session, URI uri, String token, SslContext sslContext, Bootstrap template) {
+    NodeConnection(
+            DomainSession session, URI uri, String authorization, NodeConnector connector, ConnectionPolicy policy) {
         this.session = session;
-        url = AsciiString.of(uri.toString());
+        this.uri = uri;
+        this.connector = connector;
+        this.policy = policy;
+        this.authorization = AsciiString.of(authorization);
+        url = AsciiString.of("https://" + uri.getAuthority());
         authority = AsciiString.of(uri.getAuthority());
-        authorization = AsciiString.of("Bearer " + token);
-        bootstrap = template.clone().remoteAddress(uri.getHost(), uri.getPort()).handler(new ChannelInitializer<>() {
-            @Override
-            protected void initChannel(Channel newChannel) {
-                newChannel
-                        .pipeline()
-                        .addLast(sslContext.newHandler(newChannel.alloc(), uri.getHost(), uri.getPort()))
-                        .addLast(
-                                Http2Handlers.createBuilder(false, Http2Settings.defaultSettings(), NodeConnection.this)
-                                        .encoderEnforceMaxConcurrentStreams(true)
-                                        .build())
-                        .addLast(new CloseOnError(cause -> lastError = cause.toString()));
-            }
-        });
     }
 
     boolean hasUrl(CharSequence otherUrl) {
@@ -92,7 +86,10 @@ final class NodeConnection extends Http2EventAdapter {
     }
 
     boolean isUsable() {
-        return context != null && !silent && !getHandler(context).connection().goAwayReceived();
+        return context != null
+                && !silent
+                && nextStreamId > 0
+                && !getHandler(context).connection().goAwayReceived();
     }
 
     /** Records that the node knows no leader, and has asked not to be called for {@code durationMs}. */
@@ -112,7 +109,7 @@ final class NodeConnection extends Http2EventAdapter {
     void sendRequest(Exchange exchange) {
         ChannelHandlerContext open = Objects.requireNonNull(context);
         Http2ConnectionHandler handler = getHandler(open);
-        LoadCall call = exchange.openCall.call;
+        OpenCall call = exchange.openCall;
         if (exchanges.isEmpty() && !pingSent) {
             activityNanos = exchange.sentNanos;
         }
@@ -121,19 +118,18 @@ final class NodeConnection extends Http2EventAdapter {
         exchanges.put(streamId, exchange);
         limitNextTimeout(exchange);
         Http2Headers headers = new DefaultHttp2Headers(false, 8)
-                .method(call.kind().method)
+                .method(call.method)
                 .scheme(HTTPS)
                 .authority(authority)
-                .path(call.kind().pathPrefix + call.requestId())
+                .path(call.target)
                 .add(AUTHORIZATION, authorization);
-        boolean hasBody = !call.body().isEmpty();
+        boolean hasBody = call.body.length > 0;
         if (hasBody) {
             headers.add(CONTENT_TYPE, JSON);
         }
         handler.encoder().writeHeaders(open, streamId, headers, 0, !hasBody, open.newPromise());
         if (hasBody) {
-            ByteBuf body = ByteBufUtil.writeUtf8(open.alloc(), call.body());
-            handler.encoder().writeData(open, streamId, body, 0, true, open.newPromise());
+            handler.encoder().writeData(open, streamId, Unpooled.wrappedBuffer(call.body), 0, true, open.newPromise());
         }
         Objects.requireNonNull(flush).schedule();
     }
@@ -156,10 +152,18 @@ final class NodeConnection extends Http2EventAdapter {
         }
         lastTimerNanos = nowNanos;
         long silenceNanos = nowNanos - activityNanos;
-        if (!pingSent && !exchanges.isEmpty() && silenceNanos > RetryRules.computePingDelayNanos(silenceTimeoutNanos)) {
-            pingSent = true;
-            getHandler(open).encoder().writePing(open, false, nowNanos, open.newPromise());
-            open.flush();
+        boolean isOutOfStreamIds = nextStreamId < 0 && exchanges.isEmpty();
+        if (isOutOfStreamIds || (silent && silenceNanos > policy.maxSilence().toNanos())) {
+            Channels.abortChannel(open.channel());
+        } else if (!pingSent
+                && exchanges.isEmpty()
+                && silenceNanos > policy.idlePingDelay().toNanos()) {
+            activityNanos = nowNanos;
+            sendPing(open, nowNanos);
+        } else if (!pingSent
+                && !exchanges.isEmpty()
+                && silenceNanos > RetryRules.computePingDelayNanos(silenceTimeoutNanos)) {
+            sendPing(open, nowNanos);
         } else if (pingSent && !silent && silenceNanos > silenceTimeoutNanos + minRoundTripNanos) {
             silent = true;
             return true;
@@ -169,6 +173,12 @@ final class NodeConnection extends Http2EventAdapter {
 
     List<Exchange> listExchanges() {
         return List.copyOf(exchanges.values());
+    }
+
+    private void sendPing(ChannelHandlerContext open, long nowNanos) {
+        pingSent = true;
+        getHandler(open).encoder().writePing(open, false, nowNanos, open.newPromise());
+        open.flush();
     }
 
     private void limitNextTimeout(Exchange exchange) {
@@ -202,15 +212,31 @@ final class NodeConnection extends Http2EventAdapter {
     }
 
     private void openChannel() {
-        channel = bootstrap
-                .connect()
-                .addListener(connected -> {
-                    if (!connected.isSuccess()) {
-                        lastError = String.valueOf(connected.cause().getMessage());
-                    }
-                })
-                .channel();
+        Http2Settings settings = Http2Settings.defaultSettings().initialWindowSize(WINDOW_BYTES);
+        ChannelFuture connected;
+        try {
+            connected = connector.openChannel(
+                    uri,
+                    Http2Handlers.createBuilder(false, settings, this)
+                            .encoderEnforceMaxConcurrentStreams(true)
+                            .build(),
+                    new CloseOnError(this::recordError));
+        } catch (BrokerException failure) {
+            lastError = String.valueOf(failure.getMessage());
+            handleClose();
+            return;
+        }
+        connected.addListener(result -> {
+            if (!result.isSuccess()) {
+                recordError(result.cause());
+            }
+        });
+        channel = connected.channel();
         channel.closeFuture().addListener(_ -> handleClose());
+    }
+
+    private void recordError(Throwable cause) {
+        lastError = Throwables.getRootCause(cause).toString();
     }
 
     private void handleClose() {
@@ -218,7 +244,9 @@ final class NodeConnection extends Http2EventAdapter {
         context = null;
         silent = false;
         pingSent = false;
-        reconnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
+        reconnectNanos = System.nanoTime() + reconnectDelayNanos;
+        reconnectDelayNanos =
+                Math.min(2 * reconnectDelayNanos, policy.maxReconnectDelay().toNanos());
         List<Exchange> lostExchanges = listExchanges();
         exchanges.clear();
         lostExchanges.forEach(session::handleMissingResponse);
@@ -240,6 +268,8 @@ final class NodeConnection extends Http2EventAdapter {
             context = readContext;
             flush = new DeferredFlush(readContext.channel());
             nextStreamId = 3;
+            reconnectDelayNanos = ConnectionPolicy.MIN_RECONNECT_DELAY.toNanos();
+            lastError = "the connection has closed";
             Http2Handlers.setConnectionWindow(getHandler(readContext).connection(), WINDOW_BYTES);
             getHandler(readContext)
                     .encoder()
@@ -274,10 +304,9 @@ final class NodeConnection extends Http2EventAdapter {
         if (exchange != null) {
             recordRoundTrip(exchange.sentNanos);
             exchange.status = AsciiString.of(headers.status()).parseInt();
-            exchange.retryAfterS = headers.getInt(RETRY_AFTER, 0);
+            exchange.headers = headers;
             CharSequence leaderUrl = headers.get(BROKER_LEADER);
             if (leaderUrl != null) {
-                exchange.hasLeaderHint = true;
                 session.updateLeader(leaderUrl);
             }
             completeIfEnded(streamId, exchange, endOfStream);
@@ -287,6 +316,7 @@ final class NodeConnection extends Http2EventAdapter {
     @Override
     public int onDataRead(
             ChannelHandlerContext readContext, int streamId, ByteBuf data, int padding, boolean endOfStream) {
+        recordRead();
         Exchange exchange = exchanges.get(streamId);
         if (exchange != null) {
             exchange.appendBody(data);

@@ -1,11 +1,13 @@
-package io.bwbroker.lab.load;
+package io.bwbroker.cli.support.session;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http2.EmptyHttp2Headers;
+import io.netty.handler.codec.http2.Http2Headers;
 import java.util.Arrays;
 
 /** One HTTP request for a call and its response so far. Confined to the domain's event loop. */
 final class Exchange {
-    final DomainSession.OpenCall openCall;
+    final OpenCall openCall;
     final long sentNanos;
 
     /** When the call is repeated if this exchange has no response. */
@@ -18,11 +20,10 @@ final class Exchange {
     boolean awaited = true;
 
     int status;
-    int retryAfterS;
-    boolean hasLeaderHint;
+    Http2Headers headers = EmptyHttp2Headers.INSTANCE;
     byte[] body = {};
 
-    Exchange(DomainSession.OpenCall openCall, long sentNanos, long timeoutNanos, boolean cancelOnTimeout) {
+    Exchange(OpenCall openCall, long sentNanos, long timeoutNanos, boolean cancelOnTimeout) {
         this.openCall = openCall;
         this.sentNanos = sentNanos;
         this.timeoutNanos = timeoutNanos;
