@@ -126,8 +126,7 @@ final class CallRouter {
     /** Blocks unless the connection files list {@code source}, or the index resolves {@code referencedId}. */
     private CompletableFuture<Answer> routePurchase(
             Call call, Optional<String> source, Optional<String> referencedId, List<String> newIds) {
-        Set<Origin> owners = new LinkedHashSet<>();
-        newIds.forEach(id -> owners.addAll(listIndexedOrigins(id)));
+        Set<Origin> owners = collectIndexedOrigins(newIds);
         if (owners.isEmpty()
                 && !newIds.isEmpty()
                 && source.isPresent()
@@ -203,6 +202,11 @@ final class CallRouter {
                             503, "a call with the request ID " + id + " is open at " + other.origin.getId());
                 }
             }
+            // A call may have ended since the caller read the index. It enters the index before it drops its claims.
+            Set<Origin> owners = collectIndexedOrigins(newIds);
+            if (!owners.isEmpty() && !owners.contains(claim.origin)) {
+                throw new Rejection(503, "another origin has just recorded a request ID of this call");
+            }
             newIds.forEach(id -> claims.put(id, claim));
         }
         return sendAndIndex(claim.origin, call, newIds);
@@ -233,6 +237,12 @@ final class CallRouter {
         } catch (BrokerException _) {
             return Optional.empty();
         }
+    }
+
+    private Set<Origin> collectIndexedOrigins(List<String> requestIds) {
+        Set<Origin> owners = new LinkedHashSet<>();
+        requestIds.forEach(id -> owners.addAll(listIndexedOrigins(id)));
+        return owners;
     }
 
     private List<Origin> listIndexedOrigins(String requestId) {
