@@ -8,6 +8,7 @@ import io.bwbroker.cli.gateway.Answer.Rejection;
 import io.bwbroker.client.Json;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -17,6 +18,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
@@ -60,11 +62,24 @@ record Webhook(String url, String secret) {
                 .header("webhook-signature", "v1," + Base64.getEncoder().encodeToString(signature))
                 .POST(BodyPublishers.ofString(body))
                 .build();
-        // The timeout does not cover a body, so the body is not read.
-        HttpResponse<InputStream> response = client.send(request, BodyHandlers.ofInputStream());
+        HttpResponse<InputStream> response = sendRequest(client, request);
         response.body().close();
         if (response.statusCode() / 100 != 2) {
             throw new IOException("the receiver answered " + response.statusCode());
+        }
+    }
+
+    /** The timeout does not cover a body, so the caller does not read it. */
+    private static HttpResponse<InputStream> sendRequest(HttpClient client, HttpRequest request)
+            throws IOException, InterruptedException {
+        try {
+            return client.send(request, BodyHandlers.ofInputStream());
+        } catch (HttpTimeoutException | ConnectException failure) {
+            throw failure;
+        } catch (IOException _) {
+            // A healthy receiver may have closed a pooled connection just as it was reused. HttpClient repeats no POST
+            // itself.
+            return client.send(request, BodyHandlers.ofInputStream());
         }
     }
 
