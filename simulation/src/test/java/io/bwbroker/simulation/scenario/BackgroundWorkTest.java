@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Path;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.federation.AbstractGroup;
@@ -27,7 +30,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** What an origin spends on the feeds of a failed link from d0 to z. The four other routes are dearer. */
+/** What an origin spends on the feeds of two failed links from d0 to z. The four other routes are dearer. */
 class BackgroundWorkTest {
     private static final long NOW_S = Scheduler.EPOCH_MS / 1000;
     private static final int REFUSED_COUNT = 400;
@@ -73,7 +76,7 @@ class BackgroundWorkTest {
 
     @Test
     void reroutesOfFutureFeedsYieldToWaitingCallsAndThenUseTheCapacity() {
-        cutLinkWhileCallsWait(/* futureCount= */ 500, /* replicationRoundUs= */ 100_000);
+        cutLinksWhileCallsWait(/* futureCount= */ 500, /* replicationRoundUs= */ 100_000);
 
         scheduler.runForMs(5_000);
         assertThat(countEvents(Event.Type.RESTORED)).isBetween(1L, 150L);
@@ -84,7 +87,7 @@ class BackgroundWorkTest {
 
     @Test
     void noticesOfFutureFeedsYieldToWaitingCallsAndAreNotRepeated() {
-        cutLinkWhileCallsWait(/* futureCount= */ 1_200, /* replicationRoundUs= */ 400_000);
+        cutLinksWhileCallsWait(/* futureCount= */ 1_200, /* replicationRoundUs= */ 400_000);
 
         scheduler.runForMs(4_000);
         assertThat(countEvents(Event.Type.IMPAIRED)).isBetween(1L, 800L);
@@ -94,12 +97,37 @@ class BackgroundWorkTest {
         assertThat(countSignals("z", Signal.Type.DISRUPTED)).isEqualTo(1_200);
     }
 
+    @Test
+    void reroutesAvoidTheFailedLinksOfOtherFeeds() {
+        cutLinksOfRunningFeeds(/* reroutePercent= */ 1_000);
+
+        assertThat(countEvents(Event.Type.RESTORED)).isEqualTo(40);
+        assertThat(countSignals("d0", Signal.Type.HOLD)).isBetween(40L, 61L);
+    }
+
+    @Test
+    void refusalOfADetourRemainsTheReportedOne() {
+        cutLinksOfRunningFeeds(/* reroutePercent= */ 0);
+
+        assertThat(listEvents(Event.Type.REFUSED))
+                .hasSize(40)
+                .extracting(event -> federation
+                        .getDomain("d0")
+                        .getLeader()
+                        .getDiskStore()
+                        .get(StoreKeys.createReservationKey(CUSTOMER, event.getRequestId()), Reservation.parser())
+                        .getRefusal()
+                        .getReason())
+                .containsOnly(Refusal.Reason.PRICE);
+    }
+
     private static FederationSpec createSpec() {
         FederationSpec spec = new FederationSpec()
                 .addDomain("d0", 1)
                 .addDomain("z", 1)
                 .addDomain("busy", 1)
                 .addLink("direct", "z", "d0", Scenario.CAPACITY_MBPS)
+                .addLink("twin", "z", "d0", Scenario.CAPACITY_MBPS)
                 .addLink("side", "busy", "d0", Scenario.CAPACITY_MBPS);
         for (String id : List.of("a", "b", "c", "d")) {
             spec.addDomain(id, 1)
@@ -124,13 +152,29 @@ class BackgroundWorkTest {
             startBooking("running" + index, createRequest(NOW_S));
         }
         scheduler.runForMs(1_000);
-        cutLink();
+        cutLinks();
         scheduler.runForMs(5_000);
         assertThat(countEvents(Event.Type.REFUSED)).isEqualTo(REFUSED_COUNT);
     }
 
+    /** Half of the feeds are on each link. */
+    private void cutLinksOfRunningFeeds(int reroutePercent) {
+        startFederation(/* replicationRoundUs= */ 2_000);
+        for (int index = 0; index < 40; index++) {
+            startBooking(
+                    "running" + index,
+                    createRequest(NOW_S)
+                            .setPath(Path.newBuilder().addLinks(index % 2 == 0 ? "direct" : "twin"))
+                            .setReroutePercent(reroutePercent));
+        }
+        scheduler.runForMs(1_000);
+        sentEnvelopes.clear();
+        cutLinks();
+        scheduler.runForMs(1_000);
+    }
+
     /** The calls go to the carrier "busy", which serves fewer than half of them as they arrive. */
-    private void cutLinkWhileCallsWait(int futureCount, long replicationRoundUs) {
+    private void cutLinksWhileCallsWait(int futureCount, long replicationRoundUs) {
         startFederation(replicationRoundUs);
         for (int index = 0; index < futureCount; index++) {
             startBooking("future" + index, createRequest(NOW_S + 7_200).setReroutePercent(1_000));
@@ -144,7 +188,7 @@ class BackgroundWorkTest {
                     () -> startBooking(requestId, Scenario.createRequest("d0", "busy", 1).toBuilder()));
         }
         scheduler.runForMs(6_000);
-        cutLink();
+        cutLinks();
     }
 
     /** Each has its own duration, so that the refusal of one implies nothing for another. */
@@ -159,10 +203,15 @@ class BackgroundWorkTest {
         callLeader("d0", broker -> broker.reserve(CUSTOMER, requestId, request.build(), _ -> {}));
     }
 
-    private void cutLink() {
+    private void cutLinks() {
+        cutLink("direct");
+        cutLink("twin");
+    }
+
+    private void cutLink(String linkId) {
         Outage outage = Outage.newBuilder()
-                .setId("cut")
-                .setLink("direct")
+                .setId("cut-" + linkId)
+                .setLink(linkId)
                 .setStartS(NOW_S)
                 .setEndS(NOW_S + 86_400)
                 .build();
@@ -182,9 +231,13 @@ class BackgroundWorkTest {
     }
 
     private long countEvents(Event.Type type) {
+        return listEvents(type).size();
+    }
+
+    private List<Event> listEvents(Event.Type type) {
         return new History(federation.getDomain("d0").getLeader().getDiskStore())
                 .listEvents(CUSTOMER, 0, Integer.MAX_VALUE).stream()
                         .filter(event -> event.getType() == type)
-                        .count();
+                        .toList();
     }
 }

@@ -5,6 +5,7 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.codec.DecodedAttempt;
 import io.bwbroker.core.model.codec.OfferList;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.Requests;
@@ -16,6 +17,7 @@ import io.bwbroker.core.origin.attempts.OpenSignal;
 import io.bwbroker.core.origin.attempts.Operation;
 import io.bwbroker.core.origin.feeds.Feeds;
 import io.bwbroker.core.origin.flow.RequestQueue;
+import io.bwbroker.core.origin.routing.RecentOutages;
 import io.bwbroker.core.origin.routing.RouteSearch;
 import io.bwbroker.core.signalling.ReplacementProofs;
 import io.bwbroker.proto.AttemptContext;
@@ -207,6 +209,9 @@ public abstract class Negotiation extends Operation {
                             .getFeed(reservation)
                             .feed()
                             .containsRefusedReroutes(reservation.getRequest().getReplaces());
+            if (reservation.getRequest().getReroute() && !quotesFirst) {
+                avoidRecentOutages();
+            }
         }
         RouteSearch.Selection selection = selector.selectRoute();
         if (selection instanceof RouteSearch.Exhausted) {
@@ -219,6 +224,15 @@ public abstract class Negotiation extends Operation {
                     true);
         } else {
             followSelection(selection, false);
+        }
+    }
+
+    private void avoidRecentOutages() {
+        Reservation old = Objects.requireNonNull(negotiations.feeds.findReplaced(reservation));
+        if (Reservations.isDisrupted(old)) {
+            RecentOutages outages = negotiations.memory.recentOutages;
+            outages.addOutages(old, startMs);
+            search.setSuspectedLinks(outages.listOtherLinks(old, reservation, startMs));
         }
     }
 

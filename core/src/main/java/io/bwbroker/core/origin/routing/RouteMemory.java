@@ -39,6 +39,8 @@ public final class RouteMemory {
 
     record Refused(String customer, Demand demand) {}
 
+    public final RecentOutages recentOutages = new RecentOutages();
+
     final PriceBook prices = new PriceBook();
     final FullLinks fullLinks = new FullLinks();
 

@@ -19,6 +19,7 @@ import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,11 @@ public final class RouteSearch {
 
     /** What to avoid, in turn, once a link of {@code fixedRoute} is reported out. It is empty if the route stays fixed. */
     private List<Exclusions> outageExclusions = List.of();
+
+    /** The links that the first selection avoids, because they are probably out. */
+    private Set<String> suspectedLinks = Set.of();
+    /** Whether the latest selection has avoided them. Its refusal is ignored, so that a search that fails ends with the same refusal as without them. */
+    private boolean selectedDetour;
 
     private boolean fallbackTaken;
     /** The route of the replaced reservation, on which its capacity and its setup fees count, or a planned one. */
@@ -160,6 +166,10 @@ public final class RouteSearch {
         fallbackExclusions = exclusions;
     }
 
+    public void setSuspectedLinks(Set<String> linkIds) {
+        suspectedLinks = linkIds;
+    }
+
     public void setOutageExclusions(List<Exclusions> exclusions) {
         outageExclusions = exclusions;
     }
@@ -193,12 +203,37 @@ public final class RouteSearch {
     }
 
     public Selection selectRoute(RouteMetric metric) {
+        Route detour = suspectedLinks.isEmpty() ? null : findDetour(metric);
+        suspectedLinks = Set.of();
+        selectedDetour = detour != null;
+        if (detour != null) {
+            return new Candidate(detour, null);
+        }
         Selection selection = selectAllowedRoute(metric);
         if (fallbackExclusions.isEmpty() || selection instanceof Candidate) {
             return selection;
         }
         takeFallback();
         return selectRoute(metric);
+    }
+
+    /** Returns null if the usual selection is to be made. */
+    private @Nullable Route findDetour(RouteMetric metric) {
+        Exclusions exclusions = getExclusions().withLinks(suspectedLinks);
+        if (fixedRoute != null
+                || protectable
+                || knowledge != null
+                || limits.excludesDomain(state.getDomainId())
+                || (firstRoute != null && exclusions.allowsRoute(firstRoute))) {
+            return null;
+        }
+        Route route = findUnconstrainedRoute(exclusions, metric);
+        return route != null && isWithinLimits(route) ? route : null;
+    }
+
+    private boolean isWithinLimits(Route route) {
+        return route.domains().size() <= Limits.MAX_PATH_DOMAINS
+                && getDelayRange().allowsRoute(getTopology(), route);
     }
 
     private void takeFallback() {
@@ -230,8 +265,7 @@ public final class RouteSearch {
             if (route == null) {
                 return new Exhausted();
             }
-            if (route.domains().size() <= Limits.MAX_PATH_DOMAINS
-                    && getDelayRange().allowsRoute(getTopology(), route)) {
+            if (isWithinLimits(route)) {
                 return new Candidate(route, null);
             }
         }
@@ -270,6 +304,9 @@ public final class RouteSearch {
     }
 
     public void addRefusal(Route route, Refusal refusal) {
+        if (selectedDetour) {
+            return;
+        }
         if (fixedRoute != null && refusal.getLinkOut() && !outageExclusions.isEmpty()) {
             fixedRoute = null;
             fallbackExclusions = outageExclusions;
@@ -284,6 +321,9 @@ public final class RouteSearch {
 
     /** {@code answer} has the offers of {@code route}, whose total exceeds {@code maxPriceMicros}. */
     public void addPriceRefusal(Route route, Signal answer, long maxPriceMicros) {
+        if (selectedDetour) {
+            return;
+        }
         refusalCount++;
         getKnowledge().getConstraints().setMaxPriceMicros(maxPriceMicros);
         getKnowledge().addPrices(route, answer);
