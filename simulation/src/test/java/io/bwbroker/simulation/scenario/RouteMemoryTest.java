@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.Link;
 import io.bwbroker.proto.PriceScope;
 import io.bwbroker.proto.Rate;
 import io.bwbroker.proto.Refusal;
@@ -60,6 +61,32 @@ class RouteMemoryTest {
 
         assertThat(IntStream.range(0, 20).mapToObj(_ -> reserveVia(createRequest(1))))
                 .containsOnly("a");
+    }
+
+    @Test
+    void requestWithADelayLimitDoesNotReplaceTheSurveyOfPlainOnes() {
+        spec.addLink(createLink("fast", "d0", "c").setDelayUs(1).build(), "c", 1_000_000);
+        spec.addLink(createLink("fast-z", "c", "z").setDelayUs(1).build(), "c", 1_000_000);
+        startScenario();
+        ReservationRequest.Builder limited = createRequest(1);
+        limited.getRouteOptionsBuilder().setMaxDelayUs(2);
+        assertThat(reserveVia(limited)).isEqualTo("fast");
+        reserveVia(createRequest(1));
+
+        assertThat(reserveVia(createRequest(1))).isEqualTo("a");
+    }
+
+    @Test
+    void backupOfADirectLinkGetsItsOwnSurvey() {
+        spec.addLink("direct", "z", "d0", 1_000_000);
+        startScenario();
+        ReservationRequest.Builder backup = createRequest(1);
+        backup.getDiverseFromPathBuilder().addLinks("direct");
+        assertThat(reserveVia(createRequest(1))).isEqualTo("direct");
+        reserveVia(backup);
+
+        assertThat(countSent(Signal.Type.QUOTE)).isEqualTo(TRANSIT_IDS.size());
+        assertThat(reserveVia(backup)).isEqualTo("a");
     }
 
     @Test
@@ -335,6 +362,10 @@ class RouteMemoryTest {
         return TRANSIT_IDS.stream()
                 .mapToLong(id -> scenario.listSent("d0", id, type).size())
                 .sum();
+    }
+
+    private static Link.Builder createLink(String id, String fromDomain, String toDomain) {
+        return Link.newBuilder().setId(id).setA(fromDomain).setB(toDomain);
     }
 
     private static ReservationRequest.Builder createRequest(long mbps) {

@@ -1,6 +1,7 @@
 package io.bwbroker.core.origin.negotiation;
 
 import io.bwbroker.core.model.ledger.Requests;
+import io.bwbroker.core.model.routing.DelayRange;
 import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.origin.routing.RouteRanking;
@@ -27,8 +28,18 @@ final class PriceSurveys {
     /** The surveys of waiting requests have as many again. */
     private static final int MAX_RUNNING_COUNT = 4;
 
-    /** {@code detourLinkCount} is 0 for the choice before any refusal. */
-    private record Choice(String destinationDomain, Set<String> excludedDomains, int detourLinkCount) {}
+    /**
+     * Requests with one choice have the same candidates, so that the survey of one serves all.
+     *
+     * @param excludedLinks those of the request and its diversity
+     * @param detourLinkCount 0 for the choice before any refusal
+     */
+    private record Choice(
+            String destinationDomain,
+            Set<String> excludedDomains,
+            Set<String> excludedLinks,
+            DelayRange delays,
+            int detourLinkCount) {}
 
     /** The latest request that had a choice. */
     private record Sample(Reservation reservation, RouteSearch search, Exclusions exclusions, long timeMs) {}
@@ -70,7 +81,12 @@ final class PriceSurveys {
     }
 
     private void addSample(String destinationDomain, int detourLinkCount, Sample sample) {
-        Choice choice = new Choice(destinationDomain, sample.exclusions.domains(), detourLinkCount);
+        Choice choice = new Choice(
+                destinationDomain,
+                sample.exclusions.domains(),
+                sample.search.getInitialExclusions().links(),
+                sample.search.getDelayRange(),
+                detourLinkCount);
         if (samples.putLast(choice, sample) != null) {
             return;
         }

@@ -396,7 +396,7 @@ public final class RouteSearch {
         return state.getConfig().getRouter().findRoute(destinationDomain, exclusions, metric, environment.getRandom());
     }
 
-    private DelayRange getDelayRange() {
+    public DelayRange getDelayRange() {
         return limits.getDelayRange(getTopology());
     }
 
