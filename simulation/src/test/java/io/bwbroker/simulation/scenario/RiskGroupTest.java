@@ -118,6 +118,25 @@ class RiskGroupTest {
         assertThat(feeds.listEvents(Event.Type.PROTECTED).getLast().getCause()).isEqualTo("risk_group");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptyRevisionSeparatesLegsThatWereExtendedInALaterGroup(boolean extendsByRevision) {
+        bookPair(feeds, "d", "a");
+        DELAYS_US.keySet().forEach(id -> setGroups("0" + id, "late-duct"));
+        if (extendsByRevision) {
+            feeds.revise(FeedRevision.newBuilder().setExtendS(600));
+        } else {
+            feeds.extend("extra", "feed");
+            feeds.extend("backup-extra", "backup");
+        }
+        setGroups("0b");
+
+        feeds.revise(FeedRevision.newBuilder());
+
+        assertThat(listCarriers(feeds, true)).containsExactly("b", "b");
+        assertThat(feeds.getHealth()).isEqualTo(Feed.Health.OK);
+    }
+
     private void setGroups(String linkId, String... groups) {
         updateLink(feeds, createUpdate(linkId, groups));
         feeds.scenario.runForMs(500);

@@ -525,11 +525,14 @@ public final class FeedPlanner {
                                 || !intent.getBackupsMap().equals(old.getBackupsMap())));
     }
 
-    /** Returns whether an outage already costs the feed a path, so that being on air comes before diversity. */
+    /**
+     * Returns whether an outage already costs the feed a path, so that being on air comes before diversity. What was bought under a shared
+     * risk group has {@code may_share_links} too, so for such legs that flag does not prove an outage.
+     */
     private boolean isDegraded() {
         List<Reservation> live = state.listLive(nowS);
         return live.stream().anyMatch(reservation -> Reservations.isImpaired(reservation, nowS))
-                || (hasGivenUpDiversity() && !sharingBackupIds.get().isEmpty());
+                || (hasGivenUpDiversity() && !sharingBackupIds.get().isEmpty() && !sharesOnlyRisk.get());
     }
 
     /** Legs that share links by the customer's own choice of paths stay as they are. */
