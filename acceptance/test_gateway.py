@@ -198,6 +198,7 @@ class RoutingTest(GatewayTestCase):
             (400, "limit", "GET", "feeds?limit=0", None),
             (400, "repeated", "GET", "feeds?limit=1&limit=2", None),
             (400, "colour", "GET", "feeds?colour=1", None),
+            (414, "4096", "GET", "feeds?label=match:" + "m" * 20_000, None),
             (400, "after", "GET", "events?after=7", None),
             (400, "from", "GET", "statement?from=soon", None),
             (400, "secret", "PUT", "subscriptions/s", {"url": "https://127.0.0.1/", "secret": "short"}),

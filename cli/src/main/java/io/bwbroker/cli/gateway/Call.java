@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.primitives.Longs;
 import io.bwbroker.cli.gateway.Answer.Rejection;
 import io.bwbroker.client.Json;
+import io.bwbroker.node.http.transport.ApiLimits;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -25,12 +26,17 @@ record Call(
         Map<String, String> query,
         @Nullable String originId,
         byte[] body) {
+    /** Rejects what exceeds a node's limit. A node would close the connection for a much longer target, with all other calls on it. */
     static String formatTarget(String path, Map<String, String> query) {
-        return query.isEmpty()
+        String target = query.isEmpty()
                 ? path
                 : query.entrySet().stream()
                         .map(parameter -> encode(parameter.getKey()) + "=" + encode(parameter.getValue()))
                         .collect(Collectors.joining("&", path + "?", ""));
+        if (target.length() > ApiLimits.MAX_TARGET_BYTES) {
+            throw new Rejection(414, "the path and query exceed " + ApiLimits.MAX_TARGET_BYTES + " bytes");
+        }
+        return target;
     }
 
     /** Returns a missing node for invalid JSON. */
