@@ -64,7 +64,8 @@ enum Column {
             "avoid domains",
             "exclude carriers",
             "excluded carriers",
-            "avoid carriers"),
+            "avoid carriers",
+            "carriers to avoid"),
     /** Is only checked, and also becomes a label. */
     STATUS("status", "match status");
 

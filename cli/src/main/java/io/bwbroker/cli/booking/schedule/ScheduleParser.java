@@ -30,8 +30,9 @@ final class ScheduleParser {
     /** Matches the label names that a reader would take for an instruction. As labels, they would have no effect. */
     private static final Pattern OPTION_NAME = Pattern.compile(
             "(max(imum)?[._-]*(price|cost)|price[_-]?(limit|cap)|reroute).*|diverse_from|extends|replaces|protectable|protected|path"
-                    + "|.*latency.*|max(imum)?[._-]*(delay|jitter|skew|hops).*|delay[._-]*(limit|budget|diff|skew|[mu]s$).*"
-                    + "|optimi[sz](e|ation)([._-].*)?|(excluded?|avoid)([._-].*)?");
+                    + "|.*latency.*|max(imum)?(.*[._-])?(delay|rtt|jitter|skew|hops).*"
+                    + "|delay[._-]*(limit|budget|diff|skew|[mu]s$).*|(differential|one[._-]?way)[._-]*delay.*"
+                    + "|optimi[sz](e|ation)([._-].*)?|(.*_to_)?(excluded?|avoid)([._-].*)?");
 
     /** As {@link #OPTION_NAME}, for which no column exists. */
     private static final Pattern RECURRENCE_NAME =

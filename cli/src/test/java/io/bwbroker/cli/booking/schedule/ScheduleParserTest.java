@@ -47,6 +47,7 @@ class ScheduleParserTest {
             optimize,max_delay_us,max_delay_difference_us,exclude_domains                 | delay,40000,2500,"d17, d03"
             Optimise for,max latency ms,Max latency difference (ms),Avoid carriers        | Fastest,40,"2,5",d03;d17
             Optimize,Max delay,Maximum delay difference [\u00B5s],Excluded carriers        | latency,0.04 s,2.5 ms,d03 d17 d03
+            Optimize,Delay limit,Max delay difference,Carriers to avoid                   | delay,40 ms,2.5 ms,d03 d17
             """)
     void readsRouteOptionsWithTheirUnits(String headings, String cells) throws IOException {
         String text = HEADER.strip() + "," + headings + "\nm1,a,b,6," + TIMES + ",," + cells + "\nm2,a,b,6," + TIMES
@@ -68,6 +69,10 @@ class ScheduleParserTest {
             Delay budget (ms)  | 40     | would only become a label; select it
             max jitter         | 1 ms   | would only become a label; select it
             Avoid              | d17    | would only become a label; select it
+            Max one-way delay  | 40 ms  | would only become a label; select it
+            Max RTT (ms)       | 40     | would only become a label; select it
+            Differential delay | 5 ms   | would only become a label; select it
+            Domains to exclude | d17    | would only become a label; select it
             repeat             | weekly | write one for each date
             Repeat until       | May    | write one for each date
             until              | May    | write one for each date
