@@ -75,6 +75,11 @@ public final class EventFeed<T> {
                 transport.requireSuccess(
                         transport.send(HttpCall.get(path + "?after=" + afterSeq + "&wait_s=" + waitS))),
                 JsonNode.class);
+        if (!page.path("next").isIntegralNumber()) {
+            throw new BrokerException(
+                    "the cursor next=" + page.path("next")
+                            + " is not a sequence number; EventFeed reads the events of one domain, and not those of a gateway");
+        }
         return new Page<>(
                 page.path("events")
                         .valueStream()

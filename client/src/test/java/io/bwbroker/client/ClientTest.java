@@ -93,6 +93,15 @@ class ClientTest {
     }
 
     @Test
+    void rejectsTheEventCursorOfAGateway() throws IOException {
+        BrokerClient client = createClient(startNode(createResponse(200, "{\"events\": [], \"next\": \"8.d01\"}")));
+
+        assertThatThrownBy(() -> client.getEvents().readPages(0, _ -> {}))
+                .isInstanceOf(BrokerException.class)
+                .hasMessageContaining("gateway");
+    }
+
+    @Test
     void followsEventsAcrossAFailoverAndAJumpOfTheSeq() throws IOException {
         String page = "{\"events\": [{\"seq\": %1$s, \"type\": \"impaired\", \"request_id\": \"r1\"}], \"next\": %1$s}";
         MockNode failing = startNode(createResponse(200, page.formatted(8)), createResponse(503, ""));
