@@ -1622,7 +1622,7 @@ components:
         expected_start: {$ref: "#/components/schemas/RequestTime", description: "The same for the feed's start."}
         expected_end: {$ref: "#/components/schemas/RequestTime", description: "The same for the feed's end."}
         expected_booked_count: {type: integer, format: int64, description: "The same for the feed's booked_count."}
-        release: {type: boolean, description: "Releases the feed. It takes no other field."}
+        release: {type: boolean, description: "Releases the feed. It takes only preconditions, such as expected_changed_by, beside it."}
         clear:
           type: [array, "null"]
           items: {type: string}
