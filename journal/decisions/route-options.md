@@ -25,6 +25,8 @@ to the feeds of a remote origin. A pass at each election would read the whole hi
 
 The origin does not move such a backup by itself: nothing is out, and a move costs money. At first the shared group also made every extension fail for lack of
 diversity, which would have ended a match at 90 minutes. A feed whose legs share only a group now prefers a diverse route, and falls back to its present ones.
+That fallback uses `may_share_links`, which the planner also took as proof of an outage. So after one extension, an empty revision was confirmed and moved nothing. The flag now proves that only
+if the legs share more than a group. A second flag would also keep the tolerance for a feed that an outage has moved into a shared group, but needs a new stored field.
 
 ## What the model test found
 

@@ -45,6 +45,8 @@ resource. A limit on the difference between legs is also a *minimum* delay, so t
 
 - A quote ended with a route that it had selected while the price was unknown, because a parallel quote had made that price known in the meantime. It paid 211 instead of 166.
 - For a pair whose only fault is the difference of the delays, splitting on each link of the primary exceeded the work limit on 28 domains. Such primaries are now enumerated.
+- A choice was identified by its destination and excluded domains alone, although its survey used the delay limits and excluded links of the latest request. After one request with a tight `max_delay_us`,
+  plain requests paid 32 USD instead of 12. Those limits and links now belong to the choice.
 - A survey with the request's own bandwidth learned nothing behind a link that the request had just filled. It is repeated with 1 Mbps.
 
 ## Results
