@@ -51,6 +51,31 @@ class DescriptorSpreadTest(unittest.TestCase):
         self.assertEqual([line["domain"] for line in origin.read_listing("neighbours")], ["b"])
         self.assertRegex(self.run_carrier("a", "descriptors"), r'\nc +\d+ +initial +\[\] +\["ca"\]')
 
+    def test_outdated_copy_of_the_directory_publishes_no_retired_authority(self) -> None:
+        ignore_data = shutil.ignore_patterns("data", "node.pid*")
+        for step in ("stage-ca", "activate-ca"):
+            shutil.copytree(self.cluster.directory, self.cluster.work_directory / step, ignore=ignore_data)
+            self.run_carrier("b", "certificate", step)
+        shutil.copytree(self.cluster.directory, self.cluster.work_directory / "retire-ca", ignore=ignore_data)
+        for step in ("retire-ca", "stage-ca", "activate-ca", "retire-ca"):
+            self.run_carrier("b", "certificate", step)
+        expected_authorities = json.loads(self.run_carrier("b", "descriptor"))["ca_certificates"]
+        port = self.cluster.ports[-2]
+
+        for copy_name, *arguments in (
+            ("stage-ca", "certificate", "stage-ca"),
+            ("stage-ca", "add-node", "new", "--host", "127.1.9.1", "--api-port", port, "--peer-port", port + 1),
+            ("activate-ca", "certificate", "stage-ca"),
+            ("retire-ca", "certificate", "retire-ca"),
+        ):
+            result = run_command(
+                "carrier", *arguments, "--domain", "b", "--dir", self.cluster.work_directory / copy_name
+            )
+            self.assertEqual(result.returncode, 2, result.stdout)
+            self.assertIn("ca.pem is outdated", result.stdout)
+
+        self.assertEqual(json.loads(self.run_carrier("b", "descriptor"))["ca_certificates"], expected_authorities)
+
     def test_authority_is_replaced_twice_while_a_leaf_and_a_customer_are_away(self) -> None:
         self.run_carrier("b", "token", "create", "second", "--customer", "jelvane")
         customer_directory = self.cluster.work_directory / "customer"

@@ -137,6 +137,24 @@ class MemberTest(FaultTestCase):
         audit = self.cluster.run_command("audit")
         self.assertEqual(audit.returncode, 0, audit.stdout)
 
+    def test_removal_needs_no_repetition_and_its_id_returns_only_at_the_same_address(self):
+        """The response to the removal waits for the witness b, so the election precedes it."""
+        removed_node, *kept_nodes = self.cluster.list_nodes("a")
+        wait_until("b is a witness", lambda: call_operator(self.domain, "GET", "witnesses").body.get("has_quorum"))
+
+        self.run_carrier(0, "remove-node", removed_node.id)
+
+        self.assert_members([node.id for node in kept_nodes])
+        config_file = self.cluster.directory / "domains/a/removed-nodes" / removed_node.id / "node.json"
+        (member,) = [
+            entry for entry in json.loads(config_file.read_text())["members"] if entry["id"] == removed_node.id
+        ]
+        arguments = ("add-node", removed_node.id, "--api-port", member["api_port"], "--peer-port", member["peer_port"])
+        self.assertIn("would vote again", self.run_carrier(2, *arguments, "--host", "127.1.9.1"))
+        self.assert_members([node.id for node in kept_nodes])
+        self.run_carrier(0, *arguments, "--host", member["host"])
+        self.assert_members([node.id for node in (removed_node, *kept_nodes)])
+
     def test_restore_changes_the_members(self):
         body = {"source": "site-a", "destination": "site-b", "mbps": 1000, "duration_s": 3600}
         self.assertEqual(self.domain.call_until_final("PUT", "match", body).status, 201)

@@ -40,5 +40,7 @@ An only voter commits before its sync has finished, which was harmless without p
 - I expected the library's observer to work as it is. Its fetch and election timers expire without a transition, and it then asks for a poll at once, for ever. `RaftEngine` renews them.
 - The random test first kept a checkpoint after every entry, as `RandomFaultTest` does. Under load that never stops, lazy followers then copy the store without end, and the leader rightly refuses a step that depends on them (3 of 40 runs). It now uses 50 to 349 entries.
 - The leader first ended its pause whenever the learner trailed the last batch, which it does while that is on its way. The retry was in phase with the heartbeat, so 2 of 2,400 runs never promoted it.
+- I took a removed node to be harmless. Its certificate stays valid, so once its ID was added again at another address, the old process voted and the new one stayed `recovering`.
+  `add-node` now rejects that until the operator deletes the archived directory. The API does not check it.
 - I thought that `node.json` need never be updated. With every file left as it was created, 12 of 100 runs through random sizes failed, and none once the files followed each change. A node with an empty disk knows no current peer
   if all were replaced, and refuses to start if its file says that it is alone. One with that file and a disk of that time leads by itself. So the commands rewrite the files, and the manual says to copy them. The runs from three to five and back keep the old files.

@@ -8,6 +8,7 @@ import io.bwbroker.node.config.NodeConfig.Member;
 import io.bwbroker.node.config.NodeConfigFile;
 import io.bwbroker.raft.replica.Membership;
 import java.io.IOException;
+import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,7 @@ final class AddNodeCommand implements Callable<Integer> {
     private int peerPort;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException, InterruptedException, CertificateException {
         try (var _ = carrier.acquireLock()) {
             MemberFiles files = new MemberFiles(carrier);
             Member member = new Member(nodeId, host, apiPort, peerPort);
@@ -46,6 +47,8 @@ final class AddNodeCommand implements Callable<Integer> {
             boolean isNew = !members.contains(member);
             if (isNew) {
                 checkUnused(member);
+                files.checkRemovedNode(member);
+                new Authorities(carrier.getFiles()).checkUpToDate(carrier.fetchPublishedAuthorities());
                 members.add(member);
             }
             Membership membership = change.fetchMembership(carrier);

@@ -2,6 +2,7 @@ package io.bwbroker.cli.carrier;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.nodes.DomainDirectory;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.security.CertificateAuthority;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -66,6 +68,26 @@ final class Authorities {
             certificates.add(read(staged).getCertificatePem());
         }
         return certificates.stream().distinct().toList();
+    }
+
+    /**
+     * Fails in a copy of the directory that has missed a replacement of the CA. It would publish or use the retired one.
+     *
+     * @param published the PEM certificates in the domain's descriptor
+     */
+    void checkUpToDate(List<String> published) throws CertificateException {
+        List<X509Certificate> trusted = Pem.parseCertificates(String.join("", readTrustedCertificates()));
+        Instant ownStart = trusted.getFirst().getNotBefore().toInstant();
+        for (X509Certificate certificate : Pem.parseCertificates(String.join("", published))) {
+            // An older one remains after an interrupted `retire-ca`, or returns with a rollback.
+            if (!trusted.contains(certificate)
+                    && certificate.getNotBefore().toInstant().isAfter(ownStart)) {
+                throw new CommandException(domain.getCaFile() + " is outdated: the domain has published the later CA \""
+                        + certificate.getSubjectX500Principal()
+                        + "\". Use the copy of the directory that created it; if that is lost, first publish"
+                        + " this file with PUT /v1/domain/ca-certificates");
+            }
+        }
     }
 
     void issueCertificate(NodeConfig node) throws IOException {

@@ -137,6 +137,15 @@ final class Carrier {
         return id;
     }
 
+    /** Returns the PEM certificates in the domain's descriptor. */
+    List<String> fetchPublishedAuthorities() {
+        return call("GET", "descriptor", null)
+                .path("ca_certificates")
+                .valueStream()
+                .map(JsonNode::asText)
+                .toList();
+    }
+
     List<JsonNode> list(String path) {
         try (OperatorClient operator = openOperator()) {
             return operator.list("/v1/domain/" + path, JsonNode.class);

@@ -1,6 +1,5 @@
 package io.bwbroker.cli.carrier;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.bwbroker.cli.carrier.Authorities.Stage;
 import io.bwbroker.cli.support.ClusterManifest.Domain;
 import io.bwbroker.cli.support.CommandException;
@@ -12,6 +11,7 @@ import io.bwbroker.node.config.NodeConfig;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,12 +32,13 @@ final class CertificateCommand {
     }
 
     @Command(name = "stage-ca", description = "Step 1: creates a new CA, and publishes it beside the old one.")
-    void stageAuthority(@Mixin Carrier carrier) throws IOException {
+    void stageAuthority(@Mixin Carrier carrier) throws IOException, CertificateException {
         try (var _ = carrier.acquireLock()) {
             Authorities authorities = new Authorities(carrier.getFiles());
             if (authorities.getStage() == Stage.ACTIVE) {
                 throw new CommandException("a new CA is already active; finish with `carrier certificate retire-ca`");
             }
+            authorities.checkUpToDate(carrier.fetchPublishedAuthorities());
             authorities.stageCa(carrier.readDomain().id(), carrier.readNodeConfigs());
             publishAuthorities(carrier, authorities);
             System.out.println("Then run `carrier certificate activate-ca`.");
@@ -48,11 +49,7 @@ final class CertificateCommand {
     void activateAuthority(@Mixin Carrier carrier) throws IOException {
         try (var _ = carrier.acquireLock()) {
             Authorities authorities = new Authorities(carrier.getFiles());
-            List<String> published = carrier.call("GET", "descriptor", null)
-                    .path("ca_certificates")
-                    .valueStream()
-                    .map(JsonNode::asText)
-                    .toList();
+            List<String> published = carrier.fetchPublishedAuthorities();
             if (authorities.getStage() == Stage.NONE || !published.containsAll(authorities.readTrustedCertificates())) {
                 throw new CommandException("no new CA is published; run `carrier certificate stage-ca` first");
             }
@@ -63,12 +60,13 @@ final class CertificateCommand {
     }
 
     @Command(name = "retire-ca", description = "Step 3: withdraws the old CA and deletes its key.")
-    void retireAuthority(@Mixin Carrier carrier) throws IOException, InterruptedException {
+    void retireAuthority(@Mixin Carrier carrier) throws IOException, InterruptedException, CertificateException {
         try (var _ = carrier.acquireLock()) {
             Authorities authorities = new Authorities(carrier.getFiles());
             if (authorities.getStage() != Stage.ACTIVE) {
                 throw new CommandException("no new CA is active; run `carrier certificate activate-ca` first");
             }
+            authorities.checkUpToDate(carrier.fetchPublishedAuthorities());
             checkNodesUseAuthority(carrier.readDomain(), authorities.getActiveCaFile());
             authorities.retireOldCa(carrier.readNodeConfigs());
             publishAuthorities(carrier, authorities);

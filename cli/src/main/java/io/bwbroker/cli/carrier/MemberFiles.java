@@ -56,6 +56,21 @@ final class MemberFiles {
         }
     }
 
+    /** A removed node's certificate stays valid. If it still runs at another address, two processes would vote under one ID. */
+    void checkRemovedNode(Member member) {
+        Path archive = files.getRemovedNodeDirectory(member.id());
+        Path configFile = archive.resolve(files.getConfigFile(member.id()).getFileName());
+        if (!Files.exists(configFile)) {
+            return;
+        }
+        Member removed = NodeConfigFile.read(configFile).getLocalMember();
+        if (!removed.equals(member)) {
+            throw new CommandException("the removed node " + member.id() + " at " + removed.getUrl()
+                    + " would vote again if it still runs; choose another ID, or make sure that it stays off and delete "
+                    + archive);
+        }
+    }
+
     /** Writes the directory of a node that is not in cluster.json, with the layout of an existing one and without data. */
     void createNode(Member member, Membership membership) throws IOException {
         NodeConfig template = carrier.readNodeConfigs().getFirst();

@@ -1,6 +1,7 @@
 package io.bwbroker.cli.carrier;
 
 import io.bwbroker.cli.support.nodes.LocalCluster;
+import io.bwbroker.client.OutcomeUnknownException;
 import io.bwbroker.raft.replica.Membership;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -26,11 +27,8 @@ final class RemoveNodeCommand implements Callable<Integer> {
         try (var _ = carrier.acquireLock()) {
             MemberFiles files = new MemberFiles(carrier);
             boolean isMember = change.fetchMembership(carrier).listMemberIds().contains(nodeId);
-            if (carrier.call("GET", "descriptor", null)
-                    .path("nodes")
-                    .findValuesAsText("id")
-                    .contains(nodeId)) {
-                carrier.call("DELETE", "members", nodeId, null);
+            if (isPublished()) {
+                withdrawNode();
             } else if (!isMember) {
                 files.checkKnownNode(nodeId);
             }
@@ -53,5 +51,23 @@ final class RemoveNodeCommand implements Callable<Integer> {
                     + " if it still runs elsewhere. " + CarrierCommand.DESCRIPTOR_REMINDER);
         }
         return 0;
+    }
+
+    private boolean isPublished() {
+        return carrier.call("GET", "descriptor", null)
+                .path("nodes")
+                .findValuesAsText("id")
+                .contains(nodeId);
+    }
+
+    /** The removal causes an election, which usually precedes the response. The descriptor then shows the outcome. */
+    private void withdrawNode() {
+        try {
+            carrier.call("DELETE", "members", nodeId, null);
+        } catch (OutcomeUnknownException failure) {
+            if (isPublished()) {
+                throw failure;
+            }
+        }
     }
 }
