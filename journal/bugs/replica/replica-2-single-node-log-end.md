@@ -8,4 +8,7 @@
 
 **Cost.** After a volume snapshot of only `data_dir` is reverted, the operator must delete the progress file.
 
+**Wrong advice.** The error first offered that deletion for damage too. It failed in 2 of 2 trials, because the metadata also records the log's end. A restore from
+`carrier backup --from-data` returned all 20 reservations, 12 of them from the neighbour, so the error now names it.
+
 **Test.** `OldDiskTest.singleMemberWhoseLogIsBehindItsProgressFileDoesNotStart`.

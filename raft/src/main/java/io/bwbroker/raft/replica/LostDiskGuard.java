@@ -109,7 +109,8 @@ final class LostDiskGuard {
                 checkHasPeer("the log ends at offset=" + updateLocalRecord().logOffset()
                         + ", but the progress file recorded offset="
                         + content.progress().logOffset()
-                        + "; restore the domain, or delete the progress file to accept the loss");
+                        + "; restore the domain, from `carrier backup --from-data` if there is no later backup."
+                        + " Deleting the progress file helps only after a revert to a snapshot");
             }
             if (updateLocalRecord().isBehind(content.progress())) {
                 evidence = "the disk holds " + updateLocalRecord() + ", but the progress file recorded "

@@ -273,7 +273,7 @@ class OldDiskTest {
 
         assertThatThrownBy(fixture.group::startAll)
                 .isInstanceOf(CorruptDataException.class)
-                .hasMessageContaining("progress file");
+                .hasMessageContainingAll("progress file", "--from-data");
     }
 
     @Test
