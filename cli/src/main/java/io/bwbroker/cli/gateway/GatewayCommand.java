@@ -83,22 +83,23 @@ public final class GatewayCommand implements Callable<Integer> {
         ConsoleOptions consoleOptions = new ConsoleOptions();
         consoleOptions.view = ConsoleOptions.View.CUSTOMER;
         ConsoleHandler console = new ConsoleHandler(connection, consoleOptions, /* isShared= */ true, () -> {});
-        Function<CallRouter, ApiRoutes> routesFactory = router -> new ApiRoutes(
-                origins,
-                router,
-                events,
-                new SubscriptionCalls(subscriptions, origins),
-                new StatementCall(origins, federation),
-                () -> url + console.getSignInPath());
+        Function<CallRouter, GatewayHandler> handlerFactory = router -> new GatewayHandler(
+                files,
+                new ApiRoutes(
+                        origins,
+                        router,
+                        events,
+                        new SubscriptionCalls(subscriptions, origins),
+                        new StatementCall(origins, federation),
+                        () -> url + console.getSignInPath()),
+                console);
 
         origins.startFollowing();
         new WebhookSender(subscriptions, events, customer).start(files);
-        ApiRoutes routes = routesFactory.apply(new CallRouter(origins, federation, connection.collectOriginsBySite()));
-        server.start(new GatewayHandler(files::getTokenHashes, routes, console));
+        server.start(handlerFactory.apply(new CallRouter(origins, federation, connection.collectOriginsBySite())));
         if (warmUpTimeoutS > 0) {
             try {
-                new WarmUp(files, Duration.ofSeconds(warmUpTimeoutS))
-                        .relayMockCalls(federation, routesFactory, console);
+                new WarmUp(files, federation, handlerFactory, Duration.ofSeconds(warmUpTimeoutS)).relayMockCalls();
             } catch (Exception failure) {
                 LoggerFactory.getLogger(GatewayCommand.class)
                         .warn("The warm-up has failed, so the first calls will be slower", failure);

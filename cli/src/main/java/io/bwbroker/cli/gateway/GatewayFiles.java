@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -60,6 +61,13 @@ final class GatewayFiles {
         return authority;
     }
 
+    List<String> readTokens() throws IOException {
+        return Files.readAllLines(getTokenFile()).stream()
+                .map(String::strip)
+                .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+                .toList();
+    }
+
     /** Returns the same instance for up to a second. Hashes are compared, which leaks nothing through timing. */
     Set<String> getTokenHashes() {
         return tokenHashes.get();
@@ -96,11 +104,7 @@ final class GatewayFiles {
 
     private Set<String> readTokenHashes() {
         try {
-            return Files.readAllLines(getTokenFile()).stream()
-                    .map(String::strip)
-                    .filter(line -> !line.isEmpty() && !line.startsWith("#"))
-                    .map(Tokens::hashToken)
-                    .collect(Collectors.toUnmodifiableSet());
+            return readTokens().stream().map(Tokens::hashToken).collect(Collectors.toUnmodifiableSet());
         } catch (IOException failure) {
             LoggerFactory.getLogger(GatewayFiles.class).error("No token is valid: {}", failure.toString());
             return Set.of();

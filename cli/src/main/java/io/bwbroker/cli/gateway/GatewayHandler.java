@@ -41,15 +41,15 @@ final class GatewayHandler extends Handler.Abstract.NonBlocking {
                     "node", "gateway", "domain", "gateway", "role", "leader", "leader", "gateway", "ready", true,
                     "term", 0));
 
-    private final Supplier<Set<String>> validTokenHashes;
+    private final GatewayFiles files;
     private final ApiRoutes routes;
     private final ConsoleHandler console;
     private final AtomicReference<Set<String>> lastTokenHashes = new AtomicReference<>(Set.of());
     private final Semaphore openCalls = new Semaphore(MAX_OPEN_CALL_COUNT);
     private final Supplier<Answer> openApiDocument = Suppliers.memoize(OpenApiDocument::createAnswer);
 
-    GatewayHandler(Supplier<Set<String>> validTokenHashes, ApiRoutes routes, ConsoleHandler console) {
-        this.validTokenHashes = validTokenHashes;
+    GatewayHandler(GatewayFiles files, ApiRoutes routes, ConsoleHandler console) {
+        this.files = files;
         this.routes = routes;
         this.console = console;
     }
@@ -127,7 +127,7 @@ final class GatewayHandler extends Handler.Abstract.NonBlocking {
 
     /** The holder of a removed token may have signed a browser in. */
     private Set<String> refreshTokenHashes() {
-        Set<String> current = validTokenHashes.get();
+        Set<String> current = files.getTokenHashes();
         if (!current.containsAll(lastTokenHashes.getAndSet(current))) {
             console.endSessions();
         }

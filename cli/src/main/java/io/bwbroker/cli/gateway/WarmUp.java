@@ -2,15 +2,13 @@ package io.bwbroker.cli.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.bwbroker.cli.console.ConsoleHandler;
 import io.bwbroker.cli.support.Futures;
 import io.bwbroker.client.DomainEndpoint;
 import io.bwbroker.client.FederationClient;
-import io.bwbroker.core.model.names.Tokens;
 import io.bwbroker.node.network.Transports;
 import io.bwbroker.node.security.CertifiedKey;
-import io.bwbroker.node.security.TokenGenerator;
 import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
@@ -18,7 +16,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -38,7 +35,9 @@ import org.eclipse.jetty.util.Callback;
 final class WarmUp {
     private static final String HOST = "127.0.0.1";
     private static final List<String> DOMAIN_IDS = List.of("warm-up-1", "warm-up-2", "warm-up-3", "warm-up-4");
-    private static final int CONCURRENCY = 8;
+    /** The rounds alternate, since full buffers and queues take other branches than empty ones. */
+    private static final List<Integer> CONCURRENCIES = List.of(8, 200);
+
     private static final int CALL_COUNT_PER_ROUND = 4000;
     /** The optimizing compiler takes a method after up to 15,000 invocations. */
     private static final int MIN_ROUND_COUNT = 5;
@@ -48,56 +47,59 @@ final class WarmUp {
     private static final int RELEASE_PERIOD = 10;
     private static final int POLL_PERIOD = 100;
 
-    private final String token = TokenGenerator.generateToken();
     private final GatewayFiles files;
+    private final FederationClient federation;
+    private final Function<CallRouter, GatewayHandler> handlerFactory;
     private final long deadlineNanos;
+    private final CertifiedKey identity;
+    private final String token;
 
-    WarmUp(GatewayFiles files, Duration timeout) {
+    WarmUp(
+            GatewayFiles files,
+            FederationClient federation,
+            Function<CallRouter, GatewayHandler> handlerFactory,
+            Duration timeout)
+            throws IOException {
         this.files = files;
-        this.deadlineNanos = System.nanoTime() + timeout.toNanos();
+        this.federation = federation;
+        this.handlerFactory = handlerFactory;
+        deadlineNanos = System.nanoTime() + timeout.toNanos();
+        identity = files.getAuthority().issueNodeCertificate("warm-up", "warm-up", HOST);
+        token = files.readTokens().stream()
+                .findFirst()
+                .orElseThrow(() -> new IOException(files.getTokenFile() + " has no token"));
     }
 
     /** Returns once the compiler has settled, or after the timeout. */
-    void relayMockCalls(
-            FederationClient federation, Function<CallRouter, ApiRoutes> routesFactory, ConsoleHandler console)
-            throws Exception {
-        CertifiedKey identity = files.getAuthority().issueNodeCertificate("warm-up", "warm-up", HOST);
-        EventLoopGroup eventLoops = Transports.createEventLoops("warm-up", 2);
+    void relayMockCalls() throws Exception {
+        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        for (int roundCount = 1; !hasTimedOut(); roundCount++) {
+            long earlierCompilationMs = compiler.getTotalCompilationTime();
+            runRound(CONCURRENCIES.get(roundCount % CONCURRENCIES.size()));
+            if (roundCount >= MIN_ROUND_COUNT
+                    && compiler.getTotalCompilationTime() - earlierCompilationMs < SETTLED_COMPILATION_MS) {
+                break;
+            }
+        }
+    }
+
+    /** Each round has new servers, since the first handshake or empty buffer pool would discard code that was compiled without one. */
+    private void runRound(int concurrency) throws Exception {
+        EventLoopGroup eventLoops = Transports.createEventLoops("warm-up", DOMAIN_IDS.size());
         try (HttpsServer originServer = new HttpsServer(HOST, 0, identity);
                 HttpsServer gatewayServer = new HttpsServer(HOST, 0, identity)) {
             originServer.start(new MockOrigin(formatUrl(originServer)));
             Origins origins = connectTo(originServer, eventLoops);
+            // The router would ask an origin that is not indexed for each ID, and the mock would claim it.
+            origins.listAll().forEach(Origin::indexNextEvents);
             Map<String, String> originIdsBySite = DOMAIN_IDS.stream().collect(Collectors.toMap(id -> id, id -> id));
-            Set<String> tokenHashes = Set.of(Tokens.hashToken(token));
-            gatewayServer.start(new GatewayHandler(
-                    () -> tokenHashes,
-                    routesFactory.apply(new CallRouter(origins, federation, originIdsBySite)),
-                    console));
-
-            CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-            for (int roundCount = 1; !hasTimedOut(); roundCount++) {
-                long earlierCompilationMs = compiler.getTotalCompilationTime();
-                runRound(gatewayServer, origins);
-                if (roundCount >= MIN_ROUND_COUNT
-                        && compiler.getTotalCompilationTime() - earlierCompilationMs < SETTLED_COMPILATION_MS) {
-                    break;
-                }
-            }
-        } finally {
-            eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-        }
-    }
-
-    /** Each round opens new connections, since the first handshake after a compilation without one would discard that code. */
-    private void runRound(HttpsServer gatewayServer, Origins origins) {
-        EventLoopGroup eventLoops = Transports.createEventLoops("warm-up-client", 2);
-        try {
+            gatewayServer.start(handlerFactory.apply(new CallRouter(origins, federation, originIdsBySite)));
             List<Origin> clients =
                     List.copyOf(connectTo(gatewayServer, eventLoops).listAll());
-            List<CompletableFuture<Void>> workers = IntStream.range(0, CONCURRENCY)
+            List<CompletableFuture<Void>> workers = IntStream.range(0, concurrency)
                     .mapToObj(index -> clients.get(index % clients.size()))
                     .map(client -> BlockingTasks.<Void>startTask(() -> {
-                        sendCalls(client, origins.getOrigin(client.getId()));
+                        sendCalls(client, origins.getOrigin(client.getId()), CALL_COUNT_PER_ROUND / concurrency);
                         return null;
                     }))
                     .toList();
@@ -107,11 +109,11 @@ final class WarmUp {
         }
     }
 
-    private void sendCalls(Origin client, Origin origin) {
+    private void sendCalls(Origin client, Origin origin, int callCount) {
         byte[] body = """
                 {"source":"%s","destination":"studio","mbps":6000,"start":"2027-03-06T19:45:00Z","duration_s":10800,"labels":{"match":"m03"}}""".formatted(origin.getId()).getBytes(UTF_8);
-        for (int index = 0; index < CALL_COUNT_PER_ROUND / CONCURRENCY && !hasTimedOut(); index++) {
-            if (index % POLL_PERIOD == 0) {
+        for (int index = 0; index < callCount && !hasTimedOut(); index++) {
+            if (index % POLL_PERIOD == POLL_PERIOD - 1) {
                 origin.indexNextEvents();
             }
             String path = "/v1/reservations/" + UUID.randomUUID();
