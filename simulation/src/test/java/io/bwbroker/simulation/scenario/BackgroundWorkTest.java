@@ -10,11 +10,13 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.NameList;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.RouteOptions;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.federation.AbstractGroup;
 import io.bwbroker.simulation.federation.Conditions;
@@ -26,14 +28,22 @@ import io.bwbroker.simulation.federation.Scheduler;
 import io.bwbroker.simulation.federation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What an origin spends on the feeds of two failed links from d0 to z. The four other routes are dearer. */
 class BackgroundWorkTest {
     private static final long NOW_S = Scheduler.EPOCH_MS / 1000;
     private static final int REFUSED_COUNT = 400;
+    private static final int FUTURE_COUNT = 500;
+
+    /** With these, a few notices fill a batch. */
+    private static final Map<String, String> LARGE_LABELS =
+            IntStream.range(0, 16).boxed().collect(Collectors.toMap(index -> "label" + index, _ -> "x".repeat(256)));
 
     private final Federation federation = new Federation(0, createSpec(), BrokerOptions.DEFAULT, true);
     private final Scheduler scheduler = federation.getScheduler();
@@ -76,25 +86,25 @@ class BackgroundWorkTest {
 
     @Test
     void reroutesOfFutureFeedsYieldToWaitingCallsAndThenUseTheCapacity() {
-        cutLinksWhileCallsWait(/* futureCount= */ 500, /* replicationRoundUs= */ 100_000);
+        cutLinksWhileCallsWait();
 
         scheduler.runForMs(5_000);
         assertThat(countEvents(Event.Type.RESTORED)).isBetween(1L, 150L);
 
         scheduler.runForMs(16_000);
-        assertThat(countEvents(Event.Type.RESTORED)).isEqualTo(500);
+        assertThat(countEvents(Event.Type.RESTORED)).isEqualTo(FUTURE_COUNT);
     }
 
     @Test
     void noticesOfFutureFeedsYieldToWaitingCallsAndAreNotRepeated() {
-        cutLinksWhileCallsWait(/* futureCount= */ 1_200, /* replicationRoundUs= */ 400_000);
+        cutLinksWhileCallsWait();
 
-        scheduler.runForMs(4_000);
-        assertThat(countEvents(Event.Type.IMPAIRED)).isBetween(1L, 800L);
+        scheduler.runForMs(1_500);
+        assertThat(countEvents(Event.Type.IMPAIRED)).isBetween(1L, FUTURE_COUNT / 2L);
 
-        scheduler.runForMs(4_000);
-        assertThat(countEvents(Event.Type.IMPAIRED)).isEqualTo(1_200);
-        assertThat(countSignals("z", Signal.Type.DISRUPTED)).isEqualTo(1_200);
+        scheduler.runForMs(6_000);
+        assertThat(countEvents(Event.Type.IMPAIRED)).isEqualTo(FUTURE_COUNT);
+        assertThat(countSignals("z", Signal.Type.DISRUPTED)).isEqualTo(FUTURE_COUNT);
     }
 
     @Test
@@ -157,7 +167,7 @@ class BackgroundWorkTest {
         assertThat(countEvents(Event.Type.REFUSED)).isEqualTo(REFUSED_COUNT);
     }
 
-    /** Half of the feeds are on each link. */
+    /** Half of the feeds are on each link, and they accept only one other route. */
     private void cutLinksOfRunningFeeds(int reroutePercent) {
         startFederation(/* replicationRoundUs= */ 2_000);
         for (int index = 0; index < 40; index++) {
@@ -165,6 +175,8 @@ class BackgroundWorkTest {
                     "running" + index,
                     createRequest(NOW_S)
                             .setPath(Path.newBuilder().addLinks(index % 2 == 0 ? "direct" : "twin"))
+                            .setRouteOptions(RouteOptions.newBuilder()
+                                    .setExcludeDomains(NameList.newBuilder().addAllNames(List.of("b", "c", "d"))))
                             .setReroutePercent(reroutePercent));
         }
         scheduler.runForMs(1_000);
@@ -174,10 +186,12 @@ class BackgroundWorkTest {
     }
 
     /** The calls go to the carrier "busy", which serves fewer than half of them as they arrive. */
-    private void cutLinksWhileCallsWait(int futureCount, long replicationRoundUs) {
-        startFederation(replicationRoundUs);
-        for (int index = 0; index < futureCount; index++) {
-            startBooking("future" + index, createRequest(NOW_S + 7_200).setReroutePercent(1_000));
+    private void cutLinksWhileCallsWait() {
+        startFederation(/* replicationRoundUs= */ 100_000);
+        for (int index = 0; index < FUTURE_COUNT; index++) {
+            startBooking(
+                    "future" + index,
+                    createRequest(NOW_S + 7_200).setReroutePercent(1_000).putAllLabels(LARGE_LABELS));
         }
         scheduler.runForMs(10_000);
         federation.getNetwork().setProcessingTimeUs("busy", 20_000);
