@@ -52,6 +52,32 @@ Order alone was not enough, which we had not expected. With 1,000 running and 20
 A run at full size did not finish within 800 s, at a load average of up to 2,000. In the second row, a fifth of the busiest origin's state thread handled refusals, which suggests that each reroute tried other failed links first.
 With 520 ended outages and 200,000 reservations, a new outage reached its customer after 257 ms, and after 203 ms following a leader transfer, each for 30 ms of the hub's CPU (before: 1.7 s and 34 s).
 
+## Background work
+
+At full size, the last feed took 180 s and the slowest setup 38 s ([the run](../runs/season-and-routes.md#cable-cut)). A smaller run showed the same jump of the p99, from 2.5 to 15 s, 12 s after the cut:
+the `jelvane` topology with one image for each domain, 2,000 running and 40,000 future feeds, and 1,000 setups/s, at `cf57fd2a`. Other work kept the load average at 55 to 90.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| Each pass quoted every running feed with a lasting refusal again, and before all other feeds. The benchmark has about 2,250 that allow no higher price, and each needs a search to exhaustion. | With no client load and every other feed restored, the nodes still used 8.0 cores. `d35` had 683 such feeds and used 0.69. In the 16 s after the cut it completed about 50 reroutes. | `RequoteQuota`: the failing searches of a pass may try 256 routes, in a rotation of at most 32 passes. A changed feed is exempt, and each success admits eight more. |
+| Notices and reroutes delay the setups' round trips, but only the setups' windows shrank. | When the future notices began, the open requests of `d35` fell from about 80 to 30, and it began to shed. | `BackgroundShare`: a call that has waited for more than the target delay halves the window of future reroutes and the batch of future notices, down to an eighth. They recover within 4 s. |
+| Markers overtook the notices that waited for a batch at the origin. Those then left the owner's window, and were repeated. | In the simulation, 500 notices were sent 1,379 times. | A marker waits behind its sender's notices. A notice reads its reservation before it enters a batch, since it otherwise escaped the batch's limit. |
+| A reroute knew only the outages of its own path. The ten links are five pairs of parallel links. | `d35` recorded 2.8 decisions for each reroute. With 12 domains it was 2.0, and 1.0 after the change. | `RecentOutages`: the first route avoids the failed links of the reroutes of the last 2 s. |
+
+`BackgroundWorkTest` shows each change by itself:
+
+| | Without | With |
+| --- | --- | --- |
+| Quotes for 400 refused feeds in 20 s | 19,955 | At most 3,000 |
+| Future feeds restored in 5 s while calls wait, of 500 | 500 | At most 150, and all once the calls have ended |
+| Holds for 40 feeds on two parallel links | 80 | At most 61 |
+
+- Full collections were not the cause on JVMs, where the last twenty of a run took at most 0.33 s each. Those of the image were not measured.
+- A quota of 16 feeds for each pass failed `FeedRoutingTest.rerouteThatFitsBesideItsOwnLoadIsNotSkipped`: 101 feeds whose searches end at once must not wait for a rotation. So the quota counts routes.
+- Excluding the other failed links for the whole search would turn an outdated outage into a false refusal. Trying them last would report `capacity` to a customer who needs a higher allowance. So the refusal of the first route is ignored.
+- The owner's window is shared, so an origin that yields also slows the notices of the others, until its markers are overdue.
+- No time could be compared on that machine. With 12 domains on JVMs, 30,000 future feeds took 91 s before the changes at a load average of 25, and 122 s after them at 75 to 90.
+
 ## Expiry
 
 An outage is removed a week after its end, if no unreleased allocation that it affected has ended later than a week ago. Until then a termination without the origin, or a recovering
