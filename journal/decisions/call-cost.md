@@ -96,7 +96,7 @@ flight and three alternating rounds of 2,000 PUTs after one for warm-up, without
 | CPU in µs, on a machine that other builds saturated, so only the ratio counts | 640, 619, 606 | 57, 47, 72 |
 
 The Java client also binds the whole response, which the generator does not need. At ten times the CPU it would take about 2 of the 32 cores at 3,000
-setups/s, and most of the machine at 40,000/s, so the generator keeps its own transport.
+setups/s, and most of the machine at 40,000/s, so the generator keeps its own transport. The gateway [shares it](gateway.md#the-cost-of-a-call).
 
 ## The origin at saturation
 

@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "gateway", description = "Serves a customer's calls, events, webhooks and console for all its origins.")
 public final class GatewayCommand implements Callable<Integer> {
-    private static final int EVENT_LOOP_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
+    private static final int EVENT_LOOP_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
 
     @Mixin
     private Connection connection = new Connection();
