@@ -60,6 +60,8 @@ class DescriptorSpreadTest(unittest.TestCase):
         for step in ("retire-ca", "stage-ca", "activate-ca", "retire-ca"):
             self.run_carrier("b", "certificate", step)
         expected_authorities = json.loads(self.run_carrier("b", "descriptor"))["ca_certificates"]
+        repetition = self.cluster.run_command("carrier", "certificate", "retire-ca", "--domain", "b")
+        self.assertIn("no CA is left to retire", repetition.stdout)
         port = self.cluster.ports[-2]
 
         for copy_name, *arguments in (

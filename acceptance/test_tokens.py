@@ -79,6 +79,23 @@ class TokenTest(unittest.TestCase):
         manifest = json.loads((self.cluster.directory / "cluster.json").read_text())
         self.assertEqual(manifest["domains"][0]["customer_tokens"], self.domain.customer_tokens)
 
+    def test_repetition_of_an_interrupted_removal_updates_the_manifest(self):
+        manifest_file = self.cluster.directory / "cluster.json"
+        for creation, removal, path in (
+            (("token", "create", "brief", "--customer", "guest"), ("token", "revoke", "brief"), "tokens/brief"),
+            (("add-site", "venue", "--mbps", 1000), ("remove-site", "venue"), "sites/venue"),
+        ):
+            with self.subTest(path=path):
+                expected_manifest = json.loads(manifest_file.read_text())
+                self.assertEqual(self.cluster.run_command("carrier", *creation).returncode, 0)
+                self.assertNotEqual(json.loads(manifest_file.read_text()), expected_manifest)
+                self.assertEqual(call_operator(self.domain, "DELETE", path).status, 200)
+
+                result = self.cluster.run_command("carrier", *removal)
+
+                self.assertIn("404", result.stdout)
+                self.assertEqual(json.loads(manifest_file.read_text()), expected_manifest)
+
     def test_cluster_up_keeps_token_that_was_stored_while_it_waited(self):
         manifest_file = self.cluster.directory / "cluster.json"
         manifest = json.loads(manifest_file.read_text())

@@ -129,6 +129,23 @@ final class Carrier {
         return call(method, collection + "/" + requireName(id), body);
     }
 
+    interface ManifestUpdate {
+        void apply() throws IOException;
+    }
+
+    /** Applies {@code update} also if {@code id} does not exist, so that a repetition finishes an interrupted removal. */
+    void removeElement(String collection, String id, ManifestUpdate update) throws IOException {
+        try {
+            call("DELETE", collection, id, null);
+        } catch (RejectedException rejection) {
+            if (rejection.getStatusCode() == 404) {
+                update.apply();
+            }
+            throw rejection;
+        }
+        update.apply();
+    }
+
     static String requireName(String id) {
         if (!Identifiers.isValidName(id)) {
             throw new CommandException("the ID \"" + Formats.escapeControlCharacters(id)

@@ -166,8 +166,7 @@ public final class CarrierCommand {
     @Command(name = "remove-site", description = "Removes a site at which nothing is booked.")
     void removeSite(@Mixin Carrier carrier, @Parameters(paramLabel = "ID", description = "The site.") String id)
             throws IOException {
-        carrier.call("DELETE", "sites", id, null);
-        carrier.editSites(sites -> sites.remove(id));
+        carrier.removeElement("sites", id, () -> carrier.editSites(sites -> sites.remove(id)));
         System.out.println("Removed site " + id + ". " + DESCRIPTOR_REMINDER);
     }
 

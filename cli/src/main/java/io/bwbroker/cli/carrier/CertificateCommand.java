@@ -63,7 +63,11 @@ final class CertificateCommand {
     void retireAuthority(@Mixin Carrier carrier) throws IOException, InterruptedException, CertificateException {
         try (var _ = carrier.acquireLock()) {
             Authorities authorities = new Authorities(carrier.getFiles());
-            if (authorities.getStage() != Stage.ACTIVE) {
+            if (authorities.getStage() == Stage.NONE) {
+                throw new CommandException("no CA is left to retire: no replacement is in progress."
+                        + " `carrier certificate stage-ca` starts a new one");
+            }
+            if (authorities.getStage() == Stage.STAGED) {
                 throw new CommandException("no new CA is active; run `carrier certificate activate-ca` first");
             }
             authorities.checkUpToDate(carrier.fetchPublishedAuthorities());

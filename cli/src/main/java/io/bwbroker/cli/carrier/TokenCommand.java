@@ -212,7 +212,11 @@ final class TokenCommand {
             throw new CommandException(
                     id + " is the operator token in cluster.json; replace it with `carrier token rotate`");
         }
-        carrier.call("DELETE", "tokens", id, null);
+        carrier.removeElement("tokens", id, () -> removeRevokedTokens(carrier));
+        System.out.println("Revoked " + id + ".");
+    }
+
+    private static void removeRevokedTokens(Carrier carrier) throws IOException {
         carrier.editDomain(domain -> {
             Map<String, String> customerTokens = new LinkedHashMap<>(domain.customerTokens());
             customerTokens.values().removeIf(carrier::isTokenRevoked);
@@ -224,7 +228,6 @@ final class TokenCommand {
                     domain.sites(),
                     domain.nodes());
         });
-        System.out.println("Revoked " + id + ".");
     }
 
     @Command(
