@@ -52,9 +52,11 @@ export function createLabelPanel(app, label, notice) {
     const excluded = formatDomains(app.context.excluded_origins);
     const incompleteness = [freshness, excluded && `--domain excludes ${excluded}`].filter(Boolean).join(" · ");
     const terminatedIds = summary.terminated_feed_ids.join(", ");
+    const pendingIds = summary.pending_feed_ids.join(", ");
     const unreachableIds = feeds.filter(({ origin }) => origins.STALE?.includes(origin)).map(({ feed_id }) => feed_id);
     const missingWarning = [
       unreachableIds.length > 0 && `The actions leave out ${unreachableIds.join(", ")}, whose origin does not answer.`,
+      pendingIds && `The actions leave out ${pendingIds}, which may still be confirmed.`,
       incompleteness && `Feeds may be missing or out of date (${incompleteness}).`,
       terminatedIds && `A carrier has terminated ${terminatedIds}, which only a new feed can replace.`,
     ]

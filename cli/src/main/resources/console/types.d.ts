@@ -182,6 +182,7 @@ interface LabelSummary {
   feeds: FeedSummary[];
   booked_count: number;
   terminated_feed_ids: string[];
+  pending_feed_ids: string[];
   net_micros: Micros;
   origins_by_freshness: OriginsByFreshness;
 }

@@ -50,11 +50,13 @@ record FeedIndex(SortedMap<String, OriginMonitor> monitorsByOrigin) {
      * {@code feeds} are the earliest of the {@code bookedCount} that are not released. {@code netMicros} covers all.
      *
      * @param terminatedFeedIds the wholly terminated feeds whose time has not ended
+     * @param pendingFeedIds the requests for a feed that may yet be confirmed
      */
     record LabelSummary(
             List<FeedSummary> feeds,
             int bookedCount,
             List<String> terminatedFeedIds,
+            List<String> pendingFeedIds,
             BigInteger netMicros,
             Map<Freshness, List<String>> originsByFreshness) {}
 
@@ -95,19 +97,23 @@ record FeedIndex(SortedMap<String, OriginMonitor> monitorsByOrigin) {
 
     LabelSummary summarizeLabel(String label) {
         Map<Freshness, List<String>> originsByFreshness = pollOrigins();
-        List<FeedSummary> confirmed = listConfirmedFeeds(label);
+        Predicate<Map<String, String>> filter = createLabelFilter(label);
+        return summarizeFeeds(
+                streamFeeds().filter(feed -> filter.test(feed.labels())).toList(), originsByFreshness);
+    }
+
+    static LabelSummary summarizeFeeds(List<FeedSummary> feeds, Map<Freshness, List<String>> originsByFreshness) {
+        List<FeedSummary> confirmed =
+                feeds.stream().filter(feed -> feed.netMicros() != null).toList();
         List<FeedSummary> booked =
                 confirmed.stream().filter(FeedIndex::isBooked).toList();
         return new LabelSummary(
                 booked.stream().collect(Comparators.least(MAX_LABEL_FEED_COUNT, BY_START)),
                 booked.size(),
-                confirmed.stream()
-                        .filter(feed ->
-                                feed.status().equals("terminated") && feed.end().isAfter(Instant.now()))
-                        .sorted(BY_START)
-                        .limit(MAX_LABEL_FEED_COUNT)
-                        .map(FeedSummary::feedId)
-                        .toList(),
+                listEarliestIds(
+                        confirmed,
+                        feed -> feed.status().equals("terminated") && feed.end().isAfter(Instant.now())),
+                listEarliestIds(feeds, feed -> feed.status().equals("pending")),
                 confirmed.stream()
                         .map(feed -> BigInteger.valueOf(Objects.requireNonNull(feed.netMicros())))
                         .reduce(BigInteger.ZERO, BigInteger::add),
@@ -151,10 +157,12 @@ record FeedIndex(SortedMap<String, OriginMonitor> monitorsByOrigin) {
         return labels -> nameAndValue[1].equals(labels.get(nameAndValue[0]));
     }
 
-    private List<FeedSummary> listConfirmedFeeds(String label) {
-        Predicate<Map<String, String>> filter = createLabelFilter(label);
-        return streamFeeds()
-                .filter(feed -> feed.netMicros() != null && filter.test(feed.labels()))
+    private static List<String> listEarliestIds(List<FeedSummary> feeds, Predicate<FeedSummary> filter) {
+        return feeds.stream()
+                .filter(filter)
+                .sorted(BY_START)
+                .limit(MAX_LABEL_FEED_COUNT)
+                .map(FeedSummary::feedId)
                 .toList();
     }
 

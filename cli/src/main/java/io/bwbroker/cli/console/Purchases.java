@@ -10,6 +10,7 @@ import io.bwbroker.client.FeedRevision;
 import io.bwbroker.client.Group;
 import io.bwbroker.client.Json;
 import io.bwbroker.client.Quote;
+import io.bwbroker.client.RejectedException;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationRequest;
 import io.bwbroker.client.RouteOptions;
@@ -68,10 +69,18 @@ record Purchases(Viewer viewer, FeedIndex index) {
                 requestsById.put(member.getText("id"), member.getValue("request", ReservationRequest.class));
             }
         }
+        String groupId = parameters.getText("group_id");
         if (parameters.getFlag("quote_first")) {
-            requestsById.forEach((requestId, request) -> requireAvailable(client, requestId, request));
+            try {
+                requestsById.forEach((requestId, request) -> requireAvailable(client, requestId, request));
+            } catch (HttpException | RejectedException rejection) {
+                // Another tab may have repeated the purchase meanwhile, and so taken the quoted capacity.
+                if (client.getGroup(groupId).isEmpty()) {
+                    throw rejection;
+                }
+            }
         }
-        Group group = client.reserveGroup(parameters.getText("group_id"), requestsById, revisionsByFeedId);
+        Group group = client.reserveGroup(groupId, requestsById, revisionsByFeedId);
         try {
             index.getMonitor(origin)
                     .refreshSummaries(

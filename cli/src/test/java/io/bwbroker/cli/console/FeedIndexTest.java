@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class FeedIndexTest {
@@ -43,15 +44,28 @@ class FeedIndexTest {
                 .containsExactly("match:leeds v york, 19:45", "d1", "note:a \"b\" c");
     }
 
+    @Test
+    void labelSummaryNamesPendingRequestsWithoutCountingThem() {
+        FeedIndex.LabelSummary summary = FeedIndex.summarizeFeeds(
+                List.of(createSummary(0), createSummary(1, "pending", null), createSummary(2, "refused", null)),
+                Map.of());
+
+        assertThat(summary.feeds()).extracting(FeedSummary::feedId).containsExactly("r0");
+        assertThat(summary.pendingFeedIds()).containsExactly("r1");
+    }
+
     private Page selectPage(String text, String status, int pageIndex) {
         return FeedIndex.selectPage(
                 feeds, new Search(text, status, Instant.MIN, Instant.MAX, false), pageIndex, Map.of());
     }
 
     private static FeedSummary createSummary(int index) {
+        return createSummary(index, index % 2 == 0 ? "active" : "impaired", 1L);
+    }
+
+    private static FeedSummary createSummary(int index, String status, @Nullable Long netMicros) {
         Instant time = Instant.ofEpochSecond(index);
         String source = "stadium-" + index % 10;
-        String status = index % 2 == 0 ? "active" : "impaired";
         return new FeedSummary(
                 "d1",
                 "r" + index,
@@ -64,7 +78,7 @@ class FeedIndexTest {
                 6000,
                 time,
                 time,
-                1L,
+                netMicros,
                 Map.of(),
                 List.of(),
                 time,

@@ -44,6 +44,24 @@ abstract class InterruptedPurchaseScenarios extends ConsoleFixture {
     }
 
     @Test
+    void confirmsAPurchaseThatAnotherTabHasRepeatedBeforeItsQuote() throws Exception {
+        fillMatchOfTwoOrigins("Raced");
+        browser.suspendCalls("api/book", "\"quote_first\":true");
+        browser.click("#book");
+        browser.awaitSuspendedCall();
+        browser.runScript("""
+                const key = document.querySelector('.open-purchase').dataset.key;
+                const {origin, group_id, members} = JSON.parse(localStorage.getItem(key))[1];
+                return import(new URL('api.js', location.href)).then((api) => api.callApi('book', {origin, group_id, members}));
+                """);
+        raiseSetupFee("s");
+        browser.resumeCalls();
+
+        browser.awaitText("#notice", "Confirmed for");
+        assertThat(listBookedReservations()).extracting(Reservation::requestId).containsExactly("Raced-1", "Raced-2");
+    }
+
+    @Test
     void extendsEachFeedOnceIfTheSecondOriginRefusesFirst() throws Exception {
         reserveMatchOfTwoOrigins("overtime");
         browser.awaitText("#extension-price", "Extra time: 6.00 EUR");
