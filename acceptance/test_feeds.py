@@ -166,6 +166,13 @@ class RevisionTest(FeedTestCase):
         links = [link for reservation in self.get_feed()["reservations"] for link in reservation["path"]]
         self.assertEqual(sorted(links), sorted(set(links)))
 
+    def test_feed_shows_the_fixed_path_of_its_terminated_primary(self) -> None:
+        primary = self.book_feed()
+        self.book_backup()
+        self.assert_status(terminate_reservation(self.cluster, self.origin.id, primary["reservation_id"]), 200)
+        wait_until("the primary is released", lambda: not list_parts(self.get_feed(), "primary"))
+        self.assertEqual(self.get_feed().get("path"), create_path("b"))
+
     def test_delay_pays_no_time_twice(self) -> None:
         self.set_terms("abz", refund_tiers=[{"refund_percent": 0}])
         self.book_feed()

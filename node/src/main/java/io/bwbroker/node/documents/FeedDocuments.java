@@ -47,6 +47,9 @@ public final class FeedDocuments {
         if (primary != null && Reservations.isOnFixedPath(primary)) {
             Json.writeStrings(
                     json, "path", Requests.getEffective(primary).getPath().getLinksList());
+        } else if (primary == null && feed.getPrimaryConstraints().hasPath()) {
+            Json.writeStrings(
+                    json, "path", feed.getPrimaryConstraints().getPath().getLinksList());
         }
         if (feed.hasMaxPriceMicros()) {
             json.writeNumberField("max_price_micros", feed.getMaxPriceMicros());
