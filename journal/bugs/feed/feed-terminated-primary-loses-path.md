@@ -4,7 +4,7 @@
 
 **Cause.** Only the leg's reservations had those fields, and the feed drops a released one.
 
-**Fix.** The termination of the primary's last reservation stores them in `Feed.primary_constraints`, until the next primary joins. The feed's document shows no
-`path` in between. No deposit has the field, so after a restore it depends on the order in which the receipts return.
+**Fix.** The termination of the primary's last reservation stores them in `Feed.primary_constraints`, until the next primary joins. The feed's document
+and its deposit have that `path` in between. A release by the customer [still loses it](../../runs/open-leads.md#real).
 
 **Test.** `RevisionTermsTest.primaryThatIsBoughtAgainKeepsItsConstraints`.

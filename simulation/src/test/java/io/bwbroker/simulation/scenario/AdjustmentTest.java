@@ -115,6 +115,26 @@ class AdjustmentTest {
         assertThat(scenario.listAdjustments("d3", "feed")).isEmpty();
     }
 
+    /** Either the origin alone misses the outage, or the transit domain does too. */
+    @ParameterizedTest
+    @CsvSource({"d0, d2, false", "d2, d0, false", "d0, d2, true", "d2, d0, true"})
+    void bothNeighboursOfATransitDomainConvergeAfterAnOutage(String firstId, String secondId, boolean dropsNotice) {
+        scenario.reserve("feed", scenario.createRequest(-600));
+        base.stop("d0");
+        if (dropsNotice) {
+            base.dropSignals("d2", "d1", Signal.Type.DISRUPTED);
+        }
+        scenario.declareOutage("d2", "cut", "l1", scenario.getNowS() - 480, scenario.getNowS() + 600);
+        base.stop("d2");
+        List.of(firstId, secondId).forEach(id -> scenario.writeOff("d1", id));
+
+        base.deliverAllSignals();
+        List.of(firstId, secondId).forEach(scenario::restart);
+        base.runForMs(60_000);
+
+        assertConverged(scenario.getReservation("feed"));
+    }
+
     /** d2 presumes for d3 while d0 presumes for all. A late copy of the figures of d2 changes nothing. */
     @Test
     void presumptionNearestToTheOriginPrevails() {

@@ -132,6 +132,32 @@ class DepositTest {
         scenario.finish();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void retryOfAPartlyCommittedRevisionKeepsItsSplitBackup(String uncommittedId) {
+        deposits.reserve("feed", createRequest("z", 1_000).setPath(createPath("a")));
+        deposits.reserve(
+                "extra",
+                ReservationRequest.newBuilder().setExtendedRequestId("feed").setDurationS(1_800));
+        deposits.reserve(
+                "moved", ReservationRequest.newBuilder().setReplaces("extra").setPath(createPath("b")));
+        scenario.runForMs(1_000);
+        Snapshot backup = scenario.createSnapshot("d0");
+        scenario.dropSignals("d0", uncommittedId, Signal.Type.COMMIT);
+        FeedRevision.Builder revision = FeedRevision.newBuilder().setBackup(true);
+        deposits.reviseFeed("feed", "protect", revision);
+        scenario.stop("d0");
+        scenario.deliverAllSignals();
+
+        deposits.restoreDomain("d0", backup);
+
+        assertThat(deposits.reviseFeed("feed", "protect", revision).getValue().getReservationsList())
+                .extracting(Reservation::getPhase)
+                .containsExactly(Reservation.Phase.CONFIRMED, Reservation.Phase.CONFIRMED);
+        assertThat(scenario.getCounts("z").getChargeCount()).isEqualTo(5);
+        scenario.finish();
+    }
+
     @Test
     void retryOfARevisionWaitsForTheNeighbourThatHasItsMember() {
         deposits.reserve("feed", createRequest("z", 1_000).setPath(createPath("a")));

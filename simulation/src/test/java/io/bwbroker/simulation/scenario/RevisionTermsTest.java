@@ -44,6 +44,20 @@ class RevisionTermsTest {
         feeds.revise(FeedRevision.newBuilder().setStartS(START_S + 1_800));
     }
 
+    /** See feed-63 in docs/known-issues.md. */
+    @Test
+    void expectedFailureReleasedPrimaryIsBoughtAgainOffItsFixedPath() {
+        feeds.setRateFactor("c", 2);
+        feeds.reserve("feed", createRequest().setPath(DepositScenario.createPath("c")));
+        feeds.reserve("spare", createRequest().setDiverseFrom("feed").setPath(DepositScenario.createPath("a")));
+        feeds.scenario.release("feed");
+
+        feeds.revise(FeedRevision.newBuilder());
+
+        assertThat(Requests.getEffective(feeds.listLive(false).getFirst()).hasPath())
+                .isFalse();
+    }
+
     @Test
     void primaryThatIsBoughtAgainKeepsItsConstraints() {
         Path path = Path.newBuilder().addAllLinks(List.of("a", "az")).build();
