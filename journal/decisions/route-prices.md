@@ -34,6 +34,27 @@ A proof now keeps the domains that relayed it. It counts only if each is an end 
 In the last case the request selects again without an attempt, at most 16 times in a row. With 40 full links behind 40 relays, 100 concurrent requests still need fewer than 7 attempts each.
 Comparing only with the request's own attempts would be simpler, but would share nothing there.
 
+That made a refusal among 300 sold-out domains [cost 27.8 setups instead of 2.95](../runs/season-and-routes.md#the-sold-out-search-later), because each relay cost each request a search.
+`CrankbackReplay` now replays all attempts in one forward search. It tries the links into each domain in the order of their routes' costs, and a refusal counts if the attempts toward that domain have reached its relays.
+So a relay can exclude a route only if a route through that relay ranks no lower. A tie counts, since the request would draw.
+
+The table has the means of 400 concurrent refusals on that topology, in the simulation on a loaded machine. A setup takes 18 signals.
+
+| Option | Searches | Links evaluated | Signals | CPU time of the selections, ms |
+| --- | --- | --- | --- | --- |
+| Trust every relay, which gives the wrong answer | 4.1 | 2,400 | 47 | 0.6 |
+| One search for each adopted refusal | 25.7 | 44,500 | 71 | 7.3 |
+| Trust the relays on one best route to the link's start | 6.3 | 12,200 | 80 | 3.4 |
+| The same for all equal routes | 5.7 | 10,700 | 78 | 2.6 |
+| A replay that also keeps the refused routes to the link's end, between two ordinary searches | 6.6 | 8,500 | 54 | 2.7 |
+| The replay as the only large search, by A* | 4.5 | 3,600 | 55 | 1.5 |
+| **The same, with the costs of detours evaluated when they are needed** | 4.5 | 2,050 | 54 | 1.1 |
+
+- Ties were a wrong guess for the further attempts. They came from the backbones: one refusal names all their links, but was relayed on the route to only one of them.
+- Trusting the relays on any route with the fewest domains needs no prices. It was not built, because an expensive neighbour could then refuse requests that never choose it.
+- The replay assumes that the request can take the best route to each link. A delay limit breaks that, and `SharedRefusalTest` shows the wrong refusal. So a request with such a constraint, a backup to find or another
+  objective than `hops` still adopts one refusal for each search, at the earlier cost.
+
 A dishonest transit domain can still change the order of another request's routes, and inflate a downstream price for 30 s.
 
 ## The search

@@ -96,4 +96,21 @@ At full size, ten links failed 2 s into a kickoff of 30 s, with 2 million other 
 ## The sold-out search, later
 
 At `070c69cb`, on the idle development machine, a refusal among 300 domains took 19.9 ms of CPU time: **27.8 setups, above the limit of 10** (one run). The likely cause is `1a5f44c9`, which
-shares a refusal only with requests that reach its relays, and searches again for each refusal that it adopts. That was not confirmed by a run without it.
+shares a refusal only with requests that reach its relays, and searches again for each refusal that it adopts. The simulation confirmed that, and [one search now replays them all](../decisions/route-prices.md#full-links).
+
+With that change, on the native image and at a load average of 78 to 132, a refusal cost **4.70, 5.61, 4.35 and 4.88 setups** (5.2 to 7.6 ms against 1.1 to 1.4 ms). All had the reason `capacity`.
+`cf57fd2a` ran just before the last of these, and cost 19.8 setups (24.3 ms against 1.23 ms).
+
+## Why a kickoff pays 4.6% more than on an empty network
+
+Another run of `scripts/bench-routes` with that change paid 4.63% more than on an empty network, and 0.02% more than on the routes with capacity. 39 links filled, 8 of them before the burst. The machine was loaded, so its latencies say nothing.
+Its history was replayed with unlimited capacity on all other links.
+
+| Feeds | Count | Share of the 4.63% |
+| --- | --- | --- |
+| Paid the optimum of an empty network | 29,676 | 0 |
+| Found that optimum full, and paid the optimum of the remaining routes | 30,467 | 4.59 |
+| Found it full, and paid more than that | 193 | 0.03 |
+| Paid more although it had capacity | 93 | 0.01 |
+
+No feed paid less than the replay's optimum. The replay books in the order of sending, which can differ from that of admission.

@@ -28,6 +28,10 @@ final class PrefixTree {
         node.terminal = true;
     }
 
+    boolean isEmpty() {
+        return !terminal && children.isEmpty();
+    }
+
     boolean containsSequence(List<String> ids) {
         PrefixTree node = this;
         for (String id : ids) {

@@ -75,6 +75,16 @@ public final class RouteConstraints {
         defaultPrices.put(domain, new DefaultPrice(priceMicros, Set.copyOf(exceptedNeighbours)));
     }
 
+    /** Returns whether only the general limit on the length applies. */
+    public boolean isEmpty() {
+        return refusedTransits.isEmpty()
+                && refusedDomainSequences.isEmpty()
+                && refusedLinkSequences.isEmpty()
+                && refusedSetCount == 0
+                && maxDomainCountsByDomain.isEmpty()
+                && maxPriceMicros == Long.MAX_VALUE;
+    }
+
     public boolean allowsRoute(Route route) {
         BitSet refusedSets = getRefusedSets();
         for (String linkId : route.links()) {

@@ -2,7 +2,6 @@ package io.bwbroker.core.model.routing;
 
 import io.bwbroker.core.model.routing.Topology.Arc;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
@@ -21,12 +20,12 @@ public final class Router {
     public Router(Topology topology, String origin) {
         this.topology = topology;
         this.originIndex = topology.findIndex(origin);
-        this.lengths = new int[topology.getDomainCount()];
-        Arrays.fill(lengths, -1);
+        this.lengths = topology.computeLengthsFrom(originIndex);
         for (int index = 0; index < lengths.length; index++) {
-            shortestIncomingArcs.add(new ArrayList<>());
+            shortestIncomingArcs.add(topology.getIncomingArcs(index).stream()
+                    .filter(arc -> lengths[arc.from()] >= 0 && lengths[arc.to()] == lengths[arc.from()] + 1)
+                    .toList());
         }
-        searchBreadthFirst();
     }
 
     /** Returns one of the routes of least cost at random, or null if there is none. It may exceed the limit on the length of a path. */
@@ -95,22 +94,5 @@ public final class Router {
         return arc.to() != originIndex && exclusions.allowsStep(from, arc.linkId(), to)
                 ? metric.getCost(from, arc.linkId(), to)
                 : null;
-    }
-
-    private void searchBreadthFirst() {
-        int[] queue = new int[lengths.length];
-        lengths[originIndex] = 0;
-        queue[0] = originIndex;
-        for (int head = 0, tail = 1; head < tail; head++) {
-            for (Arc arc : topology.getOutgoingArcs(queue[head])) {
-                if (lengths[arc.to()] < 0) {
-                    lengths[arc.to()] = lengths[arc.from()] + 1;
-                    queue[tail++] = arc.to();
-                }
-                if (lengths[arc.to()] == lengths[arc.from()] + 1) {
-                    shortestIncomingArcs.get(arc.to()).add(arc);
-                }
-            }
-        }
     }
 }

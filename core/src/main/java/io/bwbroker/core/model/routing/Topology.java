@@ -7,6 +7,7 @@ import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.Link;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The graph of a directory. A link is part of it once the descriptors of both its ends are known. */
@@ -204,6 +206,34 @@ public final class Topology {
 
     List<Arc> getIncomingArcs(int index) {
         return incomingArcs.get(index);
+    }
+
+    /** Returns for each domain the number of links on its shortest routes to {@code destinationIndex}, or -1 if it has none. */
+    int[] computeLengthsTo(int destinationIndex) {
+        return computeLengths(destinationIndex, incomingArcs, Arc::from);
+    }
+
+    /** As {@link #computeLengthsTo}, for the routes from {@code originIndex}. */
+    int[] computeLengthsFrom(int originIndex) {
+        return computeLengths(originIndex, outgoingArcs, Arc::to);
+    }
+
+    private static int[] computeLengths(int rootIndex, List<List<Arc>> arcs, ToIntFunction<Arc> getNextIndex) {
+        int[] lengths = new int[arcs.size()];
+        int[] queue = new int[arcs.size()];
+        Arrays.fill(lengths, -1);
+        lengths[rootIndex] = 0;
+        queue[0] = rootIndex;
+        for (int head = 0, tail = 1; head < tail; head++) {
+            for (Arc arc : arcs.get(queue[head])) {
+                int next = getNextIndex.applyAsInt(arc);
+                if (lengths[next] < 0) {
+                    lengths[next] = lengths[queue[head]] + 1;
+                    queue[tail++] = next;
+                }
+            }
+        }
+        return lengths;
     }
 
     Route createRoute(int originIndex, List<Arc> arcs) {

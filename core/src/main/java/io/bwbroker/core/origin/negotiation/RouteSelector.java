@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class RouteSelector {
     /** Refusals can lead to further routes with unknown prices. */
     private static final int MAX_SURVEY_COUNT = 4;
-    /** Bounds the searches in one wake-up of the state thread. The next route is then attempted, although a refusal is expected. */
-    private static final int MAX_ADOPTED_REFUSALS = 16;
 
     private final Negotiations negotiations;
     private final Reservation reservation;
@@ -67,14 +65,7 @@ final class RouteSelector {
             return selectRoute();
         }
         ranking.updateTime();
-        RouteSearch.Selection selection;
-        int adoptedCount = 0;
-        do {
-            selection = search.selectRoute(ranking.excludeFullLinks(firstSequence));
-        } while (adoptedCount++ < MAX_ADOPTED_REFUSALS
-                && selection instanceof RouteSearch.Candidate candidate
-                && ranking.adoptRefusal(candidate.route(), firstSequence));
-        return recordSelection(selection);
+        return recordSelection(ranking.getSharedRefusals().selectRoute(search, firstSequence));
     }
 
     private RouteSearch.Selection recordSelection(RouteSearch.Selection selection) {

@@ -1,5 +1,6 @@
 package io.bwbroker.core.origin.routing;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -115,7 +116,7 @@ final class FullLinks {
                         link,
                         refused -> refused.sequence >= minSequence
                                 && demand.includes(refused.demand)
-                                && refused.relayDomains.stream().allMatch(isTrusted));
+                                && Iterables.all(refused.relayDomains, isTrusted::test));
     }
 
     void removeObsolete(long nowMs) {

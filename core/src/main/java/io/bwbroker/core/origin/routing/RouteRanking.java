@@ -15,11 +15,11 @@ import io.bwbroker.proto.PriceScope;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.RouteOptions.Objective;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Orders the routes of one request by its objective and the {@link RouteMemory}, and adds the answers of its attempts to that memory. */
@@ -45,8 +45,8 @@ public final class RouteRanking implements RouteMetric {
     /** The offers for this request that the memory does not imply, each as a setup fee. */
     private @Nullable PriceBook ownPrices;
 
-    /** The domains that could have refused this request in another's name anyway. Created on first use, because most requests get no refusal. */
-    private @Nullable Set<String> trustedDomains;
+    /** Created on first use, because most requests get no refusal. */
+    private @Nullable SharedRefusals sharedRefusals;
 
     RouteRanking(RouteMemory memory, Reservation reservation, boolean exact, long minLearnedMs) {
         this.memory = memory;
@@ -114,51 +114,17 @@ public final class RouteRanking implements RouteMetric {
         return new RouteCost(cost.rank(), cost.priceMicros(), route.links().size());
     }
 
-    /**
-     * Returns this ranking without the links that have refused a part of its demand in an attempt from {@code minSequence} on. A refusal
-     * counts only if each domain that relayed it is trusted, or is an end of the link and so on every route that is excluded.
-     */
-    public RouteMetric excludeFullLinks(long minSequence) {
-        Set<String> trusted = getTrustedDomains();
-        return deriveMetric((step, cost) -> memory.fullLinks.hasRefusedSince(
-                        step.linkId,
-                        demand,
-                        minSequence,
-                        domain -> trusted.contains(domain) || domain.equals(step.from) || domain.equals(step.to))
-                ? null
-                : cost);
-    }
-
-    /**
-     * Looks for a refusal from {@code minSequence} on that an attempt on {@code route} could receive too, and trusts the domains that would
-     * relay it. Returns whether {@link #excludeFullLinks} may now exclude more.
-     */
-    public boolean adoptRefusal(Route route, long minSequence) {
-        Set<String> trusted = getTrustedDomains();
-        for (int i = 0; i < route.links().size(); i++) {
-            List<String> reached = route.domains().subList(0, i + 2);
-            if (memory.fullLinks.hasRefusedSince(
-                    route.links().get(i),
-                    demand,
-                    minSequence,
-                    domain -> trusted.contains(domain) || reached.contains(domain))) {
-                // The domain behind the link may never see an attempt that the link refuses.
-                return trusted.addAll(reached.subList(1, i + 1));
-            }
+    public SharedRefusals getSharedRefusals() {
+        if (sharedRefusals == null) {
+            sharedRefusals = new SharedRefusals(memory.fullLinks, this);
         }
-        return false;
-    }
-
-    private Set<String> getTrustedDomains() {
-        if (trustedDomains == null) {
-            trustedDomains = new HashSet<>();
-        }
-        return trustedDomains;
+        return sharedRefusals;
     }
 
     /** Returns a metric that prefers the routes from whose quote most can be learned, while {@code quotedDomains} are about to answer. */
     public RouteMetric preferUnpricedRoutes(Set<String> quotedDomains) {
-        return deriveMetric((step, cost) -> {
+        return deriveMetric(step -> {
+            RouteCost cost = getCost(step.from, step.linkId, step.to);
             boolean priced = isPriced(step.from, step.to);
             boolean quoted = !priced && quotedDomains.contains(step.to);
             if (objective == Objective.PRICE) {
@@ -169,13 +135,17 @@ public final class RouteRanking implements RouteMetric {
         });
     }
 
-    private record Step(String from, String linkId, String to) {}
+    record Step(String from, String linkId, String to) {}
 
-    private RouteMetric deriveMetric(BiFunction<Step, RouteCost, @Nullable RouteCost> adjustment) {
+    RouteMetric filterSteps(Predicate<Step> isAllowed) {
+        return deriveMetric(step -> isAllowed.test(step) ? getCost(step.from, step.linkId, step.to) : null);
+    }
+
+    private RouteMetric deriveMetric(Function<Step, @Nullable RouteCost> costs) {
         return new RouteMetric() {
             @Override
             public @Nullable RouteCost getCost(String from, String linkId, String to) {
-                return adjustment.apply(new Step(from, linkId, to), RouteRanking.this.getCost(from, linkId, to));
+                return costs.apply(new Step(from, linkId, to));
             }
 
             @Override
@@ -240,7 +210,7 @@ public final class RouteRanking implements RouteMetric {
         int index = route.domains().indexOf(refusal.getDomain());
         if (refusal.getReason() == Refusal.Reason.CAPACITY) {
             List<String> relayDomains = index > 1 ? List.copyOf(route.domains().subList(1, index)) : List.of();
-            getTrustedDomains().addAll(relayDomains);
+            getSharedRefusals().trustDomains(relayDomains);
             for (String linkId : RouteKnowledge.listRefusedLinks(route, refusal, memory.getTopology())) {
                 memory.fullLinks.addRefusal(linkId, demand, sequence, relayDomains, nowMs);
             }

@@ -2,6 +2,7 @@ package io.bwbroker.core.origin.routing;
 
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.routing.CrankbackReplay;
 import io.bwbroker.core.model.routing.DelayRange;
 import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.PairSearch;
@@ -20,7 +21,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the routes that one request tries, until it has proved that none is left or has reached a limit. */
@@ -281,6 +284,25 @@ public final class RouteSearch {
         List<Exclusions> alternatives = listExclusionsByPreference();
         Candidate pair = protectable ? selectPair(alternatives, metric) : null;
         return pair != null ? pair : selectSingleRoute(alternatives, metric);
+    }
+
+    /**
+     * Returns {@code metric} as a {@link CrankbackReplay} restricts it, for the next selection. Returns null if that selection may need another
+     * route to a link than the best. A ranking by length keeps the best one within {@link Limits#MAX_PATH_DOMAINS}.
+     */
+    @Nullable
+    RouteMetric replayCrankback(RouteMetric metric, BiPredicate<String, Predicate<String>> isRefused) {
+        return metric.ranksByLength()
+                        && fixedRoute == null
+                        && !protectable
+                        && fallbackExclusions.isEmpty()
+                        && unreachableBorders.isEmpty()
+                        && !getDelayRange().isLimited()
+                        && !getKnowledge().isEveryRouteExcluded()
+                        && getKnowledge().getConstraints().isEmpty()
+                ? CrankbackReplay.restrictMetric(
+                        state.getConfig().getRouter(), destinationDomain, getExclusions(), metric, isRefused)
+                : null;
     }
 
     public int getRefusalCount() {
