@@ -60,7 +60,7 @@ the `jelvane` topology with one image for each domain, 2,000 running and 40,000 
 | Cause | Evidence | Change |
 | --- | --- | --- |
 | Each pass quoted every running feed with a lasting refusal again, and before all other feeds. The benchmark has about 2,250 that allow no higher price, and each needs a search to exhaustion. | With no client load and every other feed restored, the nodes still used 8.0 cores. `d35` had 683 such feeds and used 0.69. In the 16 s after the cut it completed about 50 reroutes. | `RequoteQuota`: the failing searches of a pass may try 256 routes, in a rotation of at most 32 passes. A changed feed is exempt, and each success admits eight more. |
-| Notices and reroutes delay the setups' round trips, but only the setups' windows shrank. | When the future notices began, the open requests of `d35` fell from about 80 to 30, and it began to shed. | `BackgroundShare`: a call that has waited for more than the target delay halves the window of future reroutes and the batch of future notices, down to an eighth. They recover within 4 s. |
+| Notices and reroutes delay the setups' round trips, but only the setups' windows shrank. | At the jump, the open requests of `d35` fell from about 80 to 30, and it then began to shed. | `BackgroundShare`: a call that has waited for more than the target delay halves the window of future reroutes and the batch of future notices, down to an eighth. They recover within 4 s. |
 | Markers overtook the notices that waited for a batch at the origin. Those then left the owner's window, and were repeated. | In the simulation, 500 notices were sent 1,379 times. | A marker waits behind its sender's notices. A notice reads its reservation before it enters a batch, since it otherwise escaped the batch's limit. |
 | A reroute knew only the outages of its own path. The ten links are five pairs of parallel links. | `d35` recorded 2.8 decisions for each reroute. With 12 domains it was 2.0, and 1.0 after the change. | `RecentOutages`: the first route avoids the failed links of the reroutes of the last 2 s. |
 
