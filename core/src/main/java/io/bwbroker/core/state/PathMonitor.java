@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Tells a lost signal from one that waits in a queue. Sessions deliver in order, so a marker that has travelled to the end of a path and
@@ -18,13 +19,13 @@ public final class PathMonitor {
     /** With the wait for the first marker, that is within the timeout of a call. */
     private static final long MARKER_TIMEOUT_MS = 3500;
 
-    /** A lost marker must be replaced well within the 10 s of the third promise, unless the path has a standing queue. */
+    /** A lost marker must be replaced well within the 10 s of the third promise. Paths that back off further share this rate. */
     private static final long MAX_MARKER_INTERVAL_MS = 4000;
 
     /** Markers are this many standing round trips apart, and repeated after that fraction of a long wait. At a fixed rate, those of many paths could take all of a domain's time. */
     private static final int STANDING_ROUND_TRIP_FACTOR = 4;
 
-    /** A path with such round trips exceeds the time of the third promise anyway. */
+    /** A shorter queue is not worth backing off. */
     private static final long MIN_STANDING_ROUND_TRIP_MS = 10_000;
 
     private static final long MAX_STANDING_INTERVAL_MS = 60_000;
@@ -63,7 +64,12 @@ public final class PathMonitor {
         long standingRoundTripMs;
 
         long queryMs;
+        /** When a signal was last found to await a marker. */
+        long awaitMs = sentMs;
+
         boolean reachedEnd;
+        /** Set from the end of another path's delay until the next marker. */
+        boolean mayHaveRecovered;
 
         boolean isAwaitingMarker() {
             return drainedMs < sentMs;
@@ -71,12 +77,21 @@ public final class PathMonitor {
 
         /** Markers are work too, so they become rarer while none returns, and on a slow path follow each other by a round trip. */
         boolean isMarkerDue(long minIntervalMs, long nowMs) {
+            return mayHaveRecovered || nowMs - sentMs >= Math.max(minIntervalMs, getMarkerIntervalMs(nowMs));
+        }
+
+        /** Returns whether the markers are too rare for the third promise. */
+        boolean isBackedOff(long nowMs) {
+            return getMarkerIntervalMs(nowMs) > MAX_MARKER_INTERVAL_MS;
+        }
+
+        private long getMarkerIntervalMs(long nowMs) {
             long waitMs = isAwaitingMarker() ? nowMs - waitStartMs : 0;
             long backoffMs = Math.clamp(
                     waitMs / STANDING_ROUND_TRIP_FACTOR,
                     Math.min(waitMs / 2, MAX_MARKER_INTERVAL_MS),
                     MAX_STANDING_INTERVAL_MS);
-            return nowMs - sentMs >= Math.max(Math.max(minIntervalMs, backoffMs), getPacingIntervalMs());
+            return Math.max(backoffMs, getPacingIntervalMs());
         }
 
         long getPacingIntervalMs() {
@@ -101,6 +116,9 @@ public final class PathMonitor {
     private final Scheduler scheduler;
     private final Consumer<List<String>> drainListener;
     private final Map<List<String>, PathState> statesByPath = new HashMap<>();
+    /** When a backed-off path through each neighbour has last sent a marker. */
+    private final Map<String, Long> probeTimesMsByNeighbour = new HashMap<>();
+
     private final NeighbourQueues queues = new NeighbourQueues();
     private final PathDistances distances;
     private Transport transport = new Transport() {
@@ -160,6 +178,9 @@ public final class PathMonitor {
         PathState state = statesByPath.get(path);
         if (state != null && sentMs > state.drainedMs && sentMs >= state.firstSentMs && sentMs <= state.sentMs) {
             long nowMs = scheduler.getMonotonicMs();
+            if (state.isBackedOff(nowMs) && nowMs - sentMs < SLOW_ROUND_TRIP_MS) {
+                streamBackedOffStates(path.getFirst(), nowMs).forEach(other -> other.mayHaveRecovered = other != state);
+            }
             state.drainedMs = sentMs;
             state.reachedEnd = reachedEnd;
             state.recordRoundTrip(sentMs, nowMs);
@@ -187,7 +208,8 @@ public final class PathMonitor {
         if (state.drainedMs > sendMs) {
             return true;
         }
-        if (state.isMarkerDue(getRepetitionIntervalMs(path, state), nowMs)) {
+        state.awaitMs = nowMs;
+        if (state.isMarkerDue(getRepetitionIntervalMs(path, state), nowMs) || isProbeDue(path, state, nowMs)) {
             sendMarker(path, state, nowMs);
         }
         return false;
@@ -214,6 +236,24 @@ public final class PathMonitor {
         return queues.getRoundTripMs(neighbourId, scheduler.getMonotonicMs());
     }
 
+    /**
+     * Only a marker shows that a delay has ended. So the backed-off paths through one neighbour take turns to send one at the usual rate,
+     * and the first that is fast makes the others send theirs.
+     */
+    private boolean isProbeDue(List<String> path, PathState state, long nowMs) {
+        long lastMs = Math.max(state.sentMs, probeTimesMsByNeighbour.getOrDefault(path.getFirst(), state.sentMs));
+        return nowMs - lastMs >= MAX_MARKER_INTERVAL_MS
+                && streamBackedOffStates(path.getFirst(), nowMs)
+                        .noneMatch(other -> other.sentMs < state.sentMs && nowMs - other.awaitMs < SLOW_ROUND_TRIP_MS);
+    }
+
+    private Stream<PathState> streamBackedOffStates(String neighbourId, long nowMs) {
+        return statesByPath.entrySet().stream()
+                .filter(entry -> entry.getKey().getFirst().equals(neighbourId))
+                .map(Map.Entry::getValue)
+                .filter(state -> state.isBackedOff(nowMs));
+    }
+
     /** Returns the least time between an outstanding marker and the next one. */
     private long getRepetitionIntervalMs(List<String> path, PathState state) {
         return state.isAwaitingMarker()
@@ -230,6 +270,10 @@ public final class PathMonitor {
     }
 
     private void sendMarker(List<String> path, PathState state, long nowMs) {
+        if (state.isBackedOff(nowMs)) {
+            probeTimesMsByNeighbour.put(path.getFirst(), nowMs);
+        }
+        state.mayHaveRecovered = false;
         if (!state.isAwaitingMarker()) {
             state.waitStartMs = nowMs;
         }

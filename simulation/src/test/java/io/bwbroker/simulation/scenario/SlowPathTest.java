@@ -143,6 +143,25 @@ class SlowPathTest {
         assertThat(scenario.getModel("d2").getChargeCount()).isEqualTo(500);
     }
 
+    /** Round trips of 12 s look like a standing queue. Until they end, each COMMIT is lost, and at last the markers are too. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 15_000})
+    void resolvesHoldsSoonAfterALongDelayHasEnded(int markerLossMs) {
+        network.setDelayUs("d0", "d1", 6_000_000);
+        scenario.dropTypes(Signal.Type.COMMIT);
+        scenario.reserve("r", 1);
+        scenario.runForMs(45_000);
+        network.setDelayUs("d0", "d1", 1_000);
+        network.setMarkerInterceptor(_ -> true);
+        scenario.runForMs(markerLossMs);
+        assertThat(scenario.checked.model().countHolds()).isPositive();
+
+        network.setMarkerInterceptor(_ -> false);
+        scenario.dropTypes();
+        scenario.runForMs(10_000);
+        assertThat(scenario.checked.model().countHolds()).isZero();
+    }
+
     @Test
     void backstopReleasesHoldWithoutMarkers() {
         network.setMarkerInterceptor(_ -> true);
