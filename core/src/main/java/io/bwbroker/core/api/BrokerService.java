@@ -34,7 +34,15 @@ public interface BrokerService {
     void traceSetup(String customer, String requestId, Consumer<Reply<SetupTrace>> callback);
 
     /** Replies with a {@code RELEASED} reservation, or after 5 s with one that has {@code release_pending} set. */
-    void release(String customer, String requestId, Consumer<Reply<Reservation>> callback);
+    default void release(String customer, String requestId, Consumer<Reply<Reservation>> callback) {
+        release(customer, requestId, 0, callback);
+    }
+
+    /** The release dates from {@code waitedMs} ago, when its call arrived at the node. */
+    void release(String customer, String requestId, long waitedMs, Consumer<Reply<Reservation>> callback);
+
+    /** Keeps the time of a {@link #release} that the node has shed, or of a {@link #releaseFeed} if {@code isFeed}, for its repetition. */
+    void recordShedRelease(String customer, String requestId, boolean isFeed);
 
     /** Replies with what {@link #reserve} would give now: the phase is {@code CONFIRMED} or {@code REFUSED}. */
     void quote(String customer, ReservationRequest request, Consumer<Reply<Reservation>> callback);
@@ -75,7 +83,12 @@ public interface BrokerService {
     void quoteRevision(String customer, String feedId, FeedRevision revision, Consumer<Reply<FeedStatus>> callback);
 
     /** Replies once every reservation is released, or with {@code RELEASING} ones after 5 s. */
-    void releaseFeed(String customer, String feedId, Consumer<Reply<FeedStatus>> callback);
+    default void releaseFeed(String customer, String feedId, Consumer<Reply<FeedStatus>> callback) {
+        releaseFeed(customer, feedId, 0, callback);
+    }
+
+    /** The release dates from {@code waitedMs} ago, when its call arrived at the node. */
+    void releaseFeed(String customer, String feedId, long waitedMs, Consumer<Reply<FeedStatus>> callback);
 
     /** As {@link #quoteRelease}, for each booked reservation of a feed. */
     void quoteFeedRelease(String customer, String feedId, Consumer<Reply<FeedStatus>> callback);

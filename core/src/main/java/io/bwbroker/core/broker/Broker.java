@@ -24,6 +24,7 @@ import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.MemoryStore;
+import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.origin.Origin;
 import io.bwbroker.core.origin.calls.CustomerHandler;
 import io.bwbroker.core.origin.calls.FeedHandler;
@@ -402,11 +403,27 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     }
 
     @Override
-    public void release(String customer, String requestId, Consumer<Reply<Reservation>> callback) {
+    public void release(String customer, String requestId, long waitedMs, Consumer<Reply<Reservation>> callback) {
         handleCustomerCall(RecoveryPhase.COLLECTED, callback, (leader, call) -> {
             leader.guard.checkRequest(customer, requestId, RecoveryPhase.RECOVERED);
             call.awaitDepositIf(Deposits::isDeposited);
-            leader.customers.release(customer, requestId, call);
+            leader.customers.release(customer, requestId, waitedMs, call);
+        });
+    }
+
+    @Override
+    public void recordShedRelease(String customer, String requestId, boolean isFeed) {
+        // A gate that is closed would keep any number of these calls.
+        if (leadership == null || leadership.guard.getGate().isClosed() || !Identifiers.isValidRequestId(requestId)) {
+            return;
+        }
+        this.<Boolean>handleCustomerCall(RecoveryPhase.COLLECTED, _ -> {}, (leader, call) -> {
+            leader.customers.recordShedRelease(
+                    customer,
+                    isFeed
+                            ? StoreKeys.createFeedKey(customer, requestId)
+                            : StoreKeys.createReservationKey(customer, requestId));
+            call.succeed(true);
         });
     }
 
@@ -477,10 +494,10 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     }
 
     @Override
-    public void releaseFeed(String customer, String feedId, Consumer<Reply<FeedStatus>> callback) {
+    public void releaseFeed(String customer, String feedId, long waitedMs, Consumer<Reply<FeedStatus>> callback) {
         handleFeedCall(customer, feedId, callback, (feeds, call) -> {
             call.awaitDepositIf(_ -> true);
-            feeds.releaseFeed(customer, feedId, call);
+            feeds.releaseFeed(customer, feedId, waitedMs, call);
         });
     }
 

@@ -33,6 +33,7 @@ public final class DomainState {
     private final String domainId;
     private final KeyValueStore store;
     private final EventTable events = new EventTable();
+    private final ReleaseCalls releaseCalls = new ReleaseCalls();
     private final StateHeader.Builder header = StateHeader.newBuilder();
     private final SecretTable secrets = new SecretTable(header);
     private final DepositTable deposits = new DepositTable(header, secrets);
@@ -111,6 +112,10 @@ public final class DomainState {
 
     public EventTable getEvents() {
         return events;
+    }
+
+    public ReleaseCalls getReleaseCalls() {
+        return releaseCalls;
     }
 
     public RecentAttemptRecords getRecentAttemptRecords() {
@@ -207,6 +212,7 @@ public final class DomainState {
     /** Called after the last record of an entry. */
     void writeHeader(Transaction transaction) {
         deposits.finishEntry(transaction);
+        releaseCalls.removeExpired(transaction.getTimeMs());
         if (header.getFirstIndexedSeq() == 0) {
             header.setFirstIndexedSeq(header.getDecisionCount() + 1);
         }

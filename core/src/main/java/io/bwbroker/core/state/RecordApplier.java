@@ -121,6 +121,7 @@ record RecordApplier(
                     header.setTimeEvidence(record.getTimeEvidence());
                 }
             }
+            case RELEASE_CALL -> state.getReleaseCalls().addCall(record.getReleaseCall(), transaction.getTimeMs());
             case RISK_GROUPS_DIGEST -> header.setRiskGroupsDigest(record.getRiskGroupsDigest());
             case FEEDS_INDEXED -> header.setFeedsIndexed(true);
             case FEEDS_REPLAYED ->

@@ -55,7 +55,7 @@ record RecoveryApplier(StateHeader.Builder header, LinkTable links, HoldTable ho
             }
             case DEPOSIT_TRIM -> applyDepositTrim(record.getDepositTrim(), transaction);
             case DEFERRED_RECORD -> applyDeferredRecord(record.getDeferredRecord(), transaction);
-            case VERIFIED_TIME_S, HORIZON_S, RELATIONS_INDEXED, DIRECTORY_CHANGE -> {}
+            case VERIFIED_TIME_S, HORIZON_S, RELATIONS_INDEXED, DIRECTORY_CHANGE, RELEASE_CALL -> {}
             default ->
                 countRecord(
                         record.hasConfigChange()

@@ -10,6 +10,7 @@ import io.bwbroker.node.http.transport.Response;
 import io.bwbroker.node.json.Json;
 import io.bwbroker.proto.Credential;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -246,6 +247,16 @@ public final class ApiCall {
         runGuarded(() -> {
             match.route().checkRequest(exchange);
             match.getHandler(exchange.getBody()).accept(this);
+        });
+    }
+
+    /** Passes the call to its route's shed listener, and answers {@code problem} unless the request is invalid. */
+    void shed(Credential caller, Response problem) {
+        credential = caller;
+        runGuarded(() -> {
+            match.route().checkRequest(exchange);
+            Objects.requireNonNull(match.route().shedListener()).accept(this);
+            respond(problem);
         });
     }
 

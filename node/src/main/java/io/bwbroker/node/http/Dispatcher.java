@@ -112,6 +112,10 @@ public final class Dispatcher implements ConnectionSet.Handler {
             admitCall(exchange, match, share).runHandler(Credential.getDefaultInstance());
         } else if (budget.hasCapacity(share.caller(), match.route().priority())) {
             runInTurn(admitCall(exchange, match, share), credential);
+        } else if (match.route().shedListener() != null
+                && credential != null
+                && match.route().permits(credential)) {
+            admitCall(exchange, match, share).shed(credential, Problems.OVERLOADED);
         } else {
             exchange.respond(Problems.OVERLOADED);
         }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One operation of the API. A request with a query parameter or a body that the route does not declare is rejected
@@ -19,6 +20,7 @@ import java.util.function.Function;
  * @param maxBodyBytes 0 if the route takes no body
  * @param handler its result runs on the state thread, and on the leader unless {@code access} says otherwise; it may throw
  *     {@code InvalidInputException}
+ * @param shedListener receives an authorized call that the node has shed, and must not answer it
  */
 public record Route(
         String method,
@@ -29,7 +31,8 @@ public record Route(
         Priority priority,
         List<String> queryParameters,
         int maxBodyBytes,
-        Handler handler) {
+        Handler handler,
+        @Nullable Consumer<ApiCall> shedListener) {
     /** The query parameter that makes a call a long poll. */
     public static final String WAIT_PARAMETER = "wait_s";
 
@@ -53,7 +56,7 @@ public record Route(
     public enum Priority {
         LOW(1),
         NORMAL(3),
-        /** For a release, which loses the time of its call if it is shed. */
+        /** For a release, which frees capacity. */
         HIGH(7);
 
         /** A caller may hold this multiple of what is free in a {@link CallBudget}. */
@@ -87,7 +90,8 @@ public record Route(
                 Priority.NORMAL,
                 List.of(),
                 method.equals("GET") || method.equals("DELETE") ? 0 : ApiLimits.MAX_BODY_BYTES,
-                _ -> handler);
+                _ -> handler,
+                null);
     }
 
     /** {@code parser} may run on an I/O thread, before the call is authorized, so it must have no effect. */
@@ -105,30 +109,84 @@ public record Route(
                 body -> {
                     T value = parser.apply(body);
                     return call -> handler.accept(call, value);
-                });
+                },
+                null);
     }
 
     public Route withoutRepetition() {
-        return new Route(method, pattern, access, effect, false, priority, queryParameters, maxBodyBytes, handler);
+        return new Route(
+                method, pattern, access, effect, false, priority, queryParameters, maxBodyBytes, handler, shedListener);
     }
 
     public Route withEffect(Effect newEffect) {
         return new Route(
-                method, pattern, access, newEffect, repeatable, priority, queryParameters, maxBodyBytes, handler);
+                method,
+                pattern,
+                access,
+                newEffect,
+                repeatable,
+                priority,
+                queryParameters,
+                maxBodyBytes,
+                handler,
+                shedListener);
     }
 
     public Route withPriority(Priority newPriority) {
         return new Route(
-                method, pattern, access, effect, repeatable, newPriority, queryParameters, maxBodyBytes, handler);
+                method,
+                pattern,
+                access,
+                effect,
+                repeatable,
+                newPriority,
+                queryParameters,
+                maxBodyBytes,
+                handler,
+                shedListener);
+    }
+
+    public Route withShedListener(Consumer<ApiCall> listener) {
+        return new Route(
+                method,
+                pattern,
+                access,
+                effect,
+                repeatable,
+                priority,
+                queryParameters,
+                maxBodyBytes,
+                handler,
+                listener);
     }
 
     public Route withQueryParameters(String... names) {
-        return new Route(method, pattern, access, effect, repeatable, priority, List.of(names), maxBodyBytes, handler);
+        return new Route(
+                method,
+                pattern,
+                access,
+                effect,
+                repeatable,
+                priority,
+                List.of(names),
+                maxBodyBytes,
+                handler,
+                shedListener);
     }
 
     /** A limit above {@link ApiLimits#MAX_BODY_BYTES} does not apply to a token of the wrong kind. */
     public Route withMaxBodyBytes(int byteCount) {
-        return new Route(method, pattern, access, effect, repeatable, priority, queryParameters, byteCount, handler);
+        return new Route(
+                method,
+                pattern,
+                access,
+                effect,
+                repeatable,
+                priority,
+                queryParameters,
+                byteCount,
+                handler,
+                shedListener);
     }
 
     /** Returns how long the handler may be silent by design. */

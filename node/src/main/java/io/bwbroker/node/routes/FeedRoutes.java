@@ -24,7 +24,9 @@ record FeedRoutes(DocumentContext.Factory contexts, BrokerService broker) {
 
     void addTo(RouteTable routes) {
         routes.add(new Route("GET", FEED_PATTERN, CUSTOMER, this::getFeed));
-        routes.add(new Route("DELETE", FEED_PATTERN, CUSTOMER, this::releaseFeed).withPriority(Route.Priority.HIGH));
+        routes.add(new Route("DELETE", FEED_PATTERN, CUSTOMER, this::releaseFeed)
+                .withPriority(Route.Priority.HIGH)
+                .withShedListener(call -> ReservationRoutes.recordShedRelease(broker, call, /* isFeed= */ true)));
         routes.add(new Route("GET", FEED_PATTERN + "/refund", CUSTOMER, this::getRefund));
         routes.add(Route.createWithParser(
                         "POST", FEED_PATTERN + "/quotes", CUSTOMER, FeedRequests::parseRevision, this::quoteRevision)
@@ -44,7 +46,7 @@ record FeedRoutes(DocumentContext.Factory contexts, BrokerService broker) {
     private void releaseFeed(ApiCall call) {
         String feedId = call.getParameter();
         call.<FeedStatus>callBroker(
-                callback -> broker.releaseFeed(getCustomer(call), feedId, callback),
+                callback -> broker.releaseFeed(getCustomer(call), feedId, call.getElapsedMs(), callback),
                 feed -> {
                     boolean complete = feed.getReservationsList().stream()
                             .allMatch(member -> member.getPhase() == Reservation.Phase.RELEASED);

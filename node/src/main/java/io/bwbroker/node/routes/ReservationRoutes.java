@@ -51,7 +51,8 @@ public final class ReservationRoutes {
                 "PUT", RESERVATION_PATTERN, CUSTOMER, ReservationRequests::parseRequest, this::putReservation));
         routes.add(new Route("GET", RESERVATION_PATTERN, CUSTOMER, this::getReservation));
         routes.add(new Route("DELETE", RESERVATION_PATTERN, CUSTOMER, this::releaseReservation)
-                .withPriority(Route.Priority.HIGH));
+                .withPriority(Route.Priority.HIGH)
+                .withShedListener(call -> recordShedRelease(broker, call, /* isFeed= */ false)));
         routes.add(Route.createWithParser(
                         "POST", "/v1/quotes", CUSTOMER, ReservationRequests::parseRequest, this::createQuote)
                 .withEffect(Route.Effect.READ)
@@ -144,7 +145,7 @@ public final class ReservationRoutes {
     private void releaseReservation(ApiCall call) {
         String requestId = call.getParameter();
         call.<Reservation>callBroker(
-                callback -> broker.release(getCustomer(call), requestId, callback),
+                callback -> broker.release(getCustomer(call), requestId, call.getElapsedMs(), callback),
                 reservation -> sendDocument(call, reservation.getReleasePending() ? 202 : 200, reservation),
                 failure -> {
                     if (failure.kind() == Reply.Kind.CONFLICT) {
@@ -153,6 +154,11 @@ public final class ReservationRoutes {
                         call.fail(failure);
                     }
                 });
+    }
+
+    static void recordShedRelease(BrokerService broker, ApiCall call, boolean isFeed) {
+        String requestId = call.getParameter();
+        call.callBroker(_ -> broker.recordShedRelease(getCustomer(call), requestId, isFeed), _ -> {});
     }
 
     /** A reservation that was confirmed between the two broker calls can now be released. */

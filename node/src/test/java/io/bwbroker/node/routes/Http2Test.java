@@ -172,6 +172,32 @@ class Http2Test extends ThreadingFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/reservations/match", "/v1/feeds/match"})
+    void shedReleaseKeepsItsTime(String path) throws Exception {
+        maxCallCount = 4;
+        startDomain(1);
+        ApiClient client = domain.createClient(0, HTTP_2, CUSTOMER_TOKEN);
+        client.reserve("match", BODY).expectJson(201);
+        domain.logStalled = true;
+        try (Http2Socket socket = new Http2Socket(domain, 0)) {
+            for (int index = 0; index < maxCallCount; index++) {
+                socket.writeRequest("DELETE", "/v1/reservations/unknown", CUSTOMER_TOKEN, "");
+            }
+            assertThat(socket.readStatus(socket.writeRequest("DELETE", path, CUSTOMER_TOKEN, "")))
+                    .isEqualTo(429);
+        }
+        domain.logStalled = false;
+        domain.advanceTime(20_000);
+
+        waitUntil(() -> client.send("DELETE", path, "").response().statusCode() == 200);
+        assertThat(client.get("/v1/reservations/match")
+                        .expectJson(200)
+                        .get("released_at")
+                        .asText())
+                .isEqualTo(TestDomain.NOW);
+    }
+
     /** Each call occupies the state thread for {@code turnTimeoutMs}, so one that is queued behind another times out. */
     @ParameterizedTest
     @CsvSource({"NORMAL, 429", "HIGH, 200"})

@@ -2,6 +2,7 @@ package io.bwbroker.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.MoreCollectors;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.FeedRevision;
@@ -13,6 +14,7 @@ import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.SignalNetwork;
+import io.bwbroker.simulation.federation.SimulatedNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -100,6 +102,93 @@ class AdmissionTest {
         assertThat(List.of("d0", "d1", "d2"))
                 .map(domainId -> getReleasedAtS(domainId, replacement))
                 .containsOnly(calledAtS + expectedDelayS);
+    }
+
+    /** The leader crashes during the first call, or after its timeout. */
+    @ParameterizedTest
+    @CsvSource({"false, 2", "true, 2", "false, 8", "true, 8"})
+    void releaseBehindAnotherChangeKeepsItsTimeAcrossAFailover(boolean releasesFeed, int crashDelayS) {
+        reserveAll(1);
+        startBlockedRevision(FeedRevision.newBuilder().setMbps(2));
+        long calledAtS = getNowS();
+        release("r0", releasesFeed);
+        scenario.runForMs(crashDelayS * 1_000L);
+        scenario.crashLeader("d0");
+        scenario.runForMs(5_000);
+        scenario.getGroup("d2").setCommitsBlocked(false);
+        release("r0", releasesFeed);
+        scenario.finishAndExpect("r0", Reservation.Phase.RELEASED);
+
+        assertReleasedAt(findReservation("r0").getReplacedBy(), calledAtS);
+    }
+
+    /** The node sheds the call three times, 20 s apart. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void shedReleaseKeepsItsTime(boolean releasesFeed, boolean failsOver) {
+        reserveAll(1);
+        long calledAtS = getNowS();
+        for (int callIndex = 0; callIndex < 3; callIndex++) {
+            SimulatedNode leader = scenario.getLeader("d0");
+            leader.execute(() -> leader.getBroker().recordShedRelease(CheckedClient.CUSTOMER, "r0", releasesFeed));
+            scenario.runForMs(20_000);
+        }
+        assertThat(findReservation("r0").getPhase()).isEqualTo(Reservation.Phase.CONFIRMED);
+        if (failsOver) {
+            scenario.crashLeader("d0");
+        }
+        release("r0", releasesFeed);
+        scenario.finishAndExpect("r0", Reservation.Phase.RELEASED);
+
+        assertReleasedAt("r0", calledAtS);
+    }
+
+    /** A revision has merged the extra time with the match. The failover comes while the remainder is undecided. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, true", "true, true"})
+    void releaseThatBuysARemainderKeepsItsTime(boolean waitsForChange, boolean failsOver) {
+        ReservationRequest match = Scenario.createRequest("d0", "d2", 1).toBuilder()
+                .setStartS(FeedScenario.START_S)
+                .setDurationS(3_600)
+                .build();
+        scenario.reserve("r0", match.toBuilder());
+        scenario.reserve(
+                "extra",
+                ReservationRequest.newBuilder().setExtendedRequestId("r0").setDurationS(1_800));
+        scenario.client.reviseFeed(
+                scenario.getLeader("d0"),
+                "r0",
+                "later",
+                FeedRevision.newBuilder()
+                        .setStartS(FeedScenario.START_S + 1_800)
+                        .build());
+        scenario.runForMs(2_000);
+        if (waitsForChange) {
+            startBlockedRevision(FeedRevision.newBuilder().setMbps(2));
+        }
+        long calledAtS = getNowS();
+        for (int callIndex = 0; waitsForChange && callIndex < 10; callIndex++) {
+            release("extra", /* releasesFeed= */ false);
+            scenario.runForMs(7_000);
+        }
+        scenario.getGroup("d2").setCommitsBlocked(false);
+        scenario.runForMs(waitsForChange ? 5_000 : 0);
+        if (failsOver) {
+            scenario.blockCommits("d2");
+        }
+        release("extra", /* releasesFeed= */ false);
+        scenario.runForMs(10_000);
+        if (failsOver) {
+            scenario.crashLeader("d0");
+        }
+        scenario.finishAndExpect("extra", Reservation.Phase.RELEASED);
+
+        Map<String, Reservation> reservations = scenario.getModel("d0").getReservations();
+        Reservation remainder = reservations.values().stream()
+                .filter(reservation -> reservation.getGroupId().contains("/release-"))
+                .collect(MoreCollectors.onlyElement());
+        assertThat(remainder.getPhase()).isEqualTo(Reservation.Phase.CONFIRMED);
+        assertReleasedAt(remainder.getRequest().getReplaces(), calledAtS);
     }
 
     @Test
@@ -243,6 +332,26 @@ class AdmissionTest {
                         .build());
 
         assertThat(getReleasedAtS("d2", findReservation("r0")) == claimedS).isEqualTo(expectedAccepted);
+    }
+
+    private void startBlockedRevision(FeedRevision.Builder revision) {
+        scenario.blockCommits("d2");
+        scenario.client.reviseFeed(scenario.getLeader("d0"), "r0", "blocked", revision.build());
+        scenario.runForMs(2_000);
+    }
+
+    private void release(String requestId, boolean releasesFeed) {
+        if (releasesFeed) {
+            scenario.client.releaseFeed(scenario.getLeader("d0"), requestId);
+        } else {
+            scenario.client.release(scenario.getLeader("d0"), requestId);
+        }
+    }
+
+    private void assertReleasedAt(String requestId, long expectedS) {
+        assertThat(List.of("d0", "d1", "d2"))
+                .map(domainId -> getReleasedAtS(domainId, findReservation(requestId)))
+                .containsOnly(expectedS);
     }
 
     private void declareOutage(String linkId) {

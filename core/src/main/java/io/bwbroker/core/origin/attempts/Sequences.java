@@ -3,6 +3,7 @@ package io.bwbroker.core.origin.attempts;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.origin.feeds.Feeds;
 import java.time.Instant;
+import java.util.BitSet;
 
 /** Issues the sequence numbers of attempts, and the other values that must be unique at this origin. */
 public final class Sequences {
@@ -15,6 +16,10 @@ public final class Sequences {
     private final Feeds feeds;
     private long attemptCount;
     private long lastGroupArrivalMs;
+    /** The arrival times that groups have taken, as offsets from {@link #firstArrivalMs}. */
+    private BitSet takenArrivals = new BitSet();
+
+    private long firstArrivalMs;
 
     public Sequences(BrokerEnvironment environment, Feeds feeds) {
         this.environment = environment;
@@ -31,13 +36,37 @@ public final class Sequences {
         return attemptCount;
     }
 
-    /** Returns a time that no other group has, because two racing groups must differ in age. */
-    public long takeGroupArrivalMs() {
+    /** Returns a time that no other group has, because two racing groups must differ in age. It is the first from {@code minArrivalMs} on, if that is recent and past. */
+    public long takeGroupArrivalMs(long minArrivalMs) {
         long timeMs = environment.getDomainTimeMs();
+        moveArrivalRange(timeMs);
+        if (minArrivalMs >= firstArrivalMs && minArrivalMs < timeMs) {
+            int offsetMs = takenArrivals.nextClearBit((int) (minArrivalMs - firstArrivalMs));
+            if (firstArrivalMs + offsetMs < timeMs) {
+                takenArrivals.set(offsetMs);
+                return firstArrivalMs + offsetMs;
+            }
+        }
+        return takePresentArrivalMs(timeMs);
+    }
+
+    private long takePresentArrivalMs(long timeMs) {
         lastGroupArrivalMs = Math.abs(timeMs - lastGroupArrivalMs) < MAX_GROUP_ARRIVAL_LEAD_MS
                 ? Math.max(timeMs, lastGroupArrivalMs + 1)
                 : timeMs;
+        takenArrivals.set((int) (lastGroupArrivalMs - firstArrivalMs));
         return lastGroupArrivalMs;
+    }
+
+    /** Keeps between one and two times {@link Deadline#MAX_ARRIVAL_AGE_MS} before {@code timeMs}. */
+    private void moveArrivalRange(long timeMs) {
+        long shiftMs = timeMs - Deadline.MAX_ARRIVAL_AGE_MS - firstArrivalMs;
+        if (Math.abs(shiftMs) >= Deadline.MAX_ARRIVAL_AGE_MS - MAX_GROUP_ARRIVAL_LEAD_MS) {
+            takenArrivals = shiftMs > 0 && shiftMs < takenArrivals.length()
+                    ? takenArrivals.get((int) shiftMs, takenArrivals.length())
+                    : new BitSet();
+            firstArrivalMs += shiftMs;
+        }
     }
 
     /** Returns an unused request ID for a reservation that the origin makes itself. */

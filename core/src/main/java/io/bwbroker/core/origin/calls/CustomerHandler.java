@@ -14,6 +14,7 @@ import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.origin.attempts.Operation;
 import io.bwbroker.core.origin.calls.PartialReleases.PartialRelease;
+import io.bwbroker.core.origin.calls.ReleaseTimes.CallTime;
 import io.bwbroker.core.origin.feeds.Feeds;
 import io.bwbroker.core.origin.feeds.ReleaseCredits;
 import io.bwbroker.core.origin.feeds.RequestSyntax;
@@ -45,7 +46,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,7 +99,7 @@ public final class CustomerHandler {
         this.operations = operations;
         this.partialReleases = partialReleases;
         this.resolver = resolver;
-        this.releaseTimes = new ReleaseTimes(environment);
+        this.releaseTimes = new ReleaseTimes(state.getReleaseCalls(), log, environment);
     }
 
     public void reserve(String customer, String requestId, ReservationRequest request, PendingCall<Reservation> call) {
@@ -146,13 +146,18 @@ public final class CustomerHandler {
                         () -> call.completeAfterBarrier(new Reply.Success<>(feeds.addLists(reservation)))));
     }
 
-    public void release(String customer, String requestId, PendingCall<Reservation> call) {
+    /** Keeps the time of a release of the reservation or feed with {@code key}. */
+    public void recordShedRelease(String customer, ByteString key) {
+        releaseTimes.recordShedCall(customer, key);
+    }
+
+    public void release(String customer, String requestId, long waitedMs, PendingCall<Reservation> call) {
         ByteString key = StoreKeys.createReservationKey(customer, requestId);
-        LongSupplier callTimeS = releaseTimes.trackCall(key, call);
+        CallTime callTime = releaseTimes.trackCall(customer, key, waitedMs, call);
         loadCertain(customer, requestId, call, reservation -> {
             switch (reservation.getPhase()) {
                 case CONFIRMED, RELEASING, RELEASED ->
-                    loadPresentVersion(reservation, call, () -> startRelease(key, callTimeS, call));
+                    loadPresentVersion(reservation, call, () -> startRelease(key, callTime, call));
                 default ->
                     throw new InvalidInputException(
                             Reply.Kind.CONFLICT, "request_id", "the reservation " + requestId + " is not confirmed");
@@ -371,27 +376,36 @@ public final class CustomerHandler {
         }
     }
 
-    /** A decided change of another part of the feed may wait for an unreachable domain, so the release does not wait for it. */
-    private void startRelease(ByteString key, LongSupplier callTimeS, PendingCall<Reservation> call) {
-        Runnable retry = () -> startRelease(key, callTimeS, call);
+    private void startRelease(ByteString key, CallTime callTime, PendingCall<Reservation> call) {
+        if (!tryStartRelease(key, callTime.getTimeS(), call, () -> startRelease(key, callTime, call))) {
+            callTime.appendRecord();
+        }
+    }
+
+    /**
+     * Returns false if the release must wait, and runs {@code retry} after that. A decided change of another part of the feed may wait
+     * for an unreachable domain, so the release does not wait for it.
+     */
+    private boolean tryStartRelease(ByteString key, long calledAtS, PendingCall<Reservation> call, Runnable retry) {
         Reservation present = getPresentVersion(key);
         if (Reservations.isCommitting(present)
                 && awaitRecoveredMembers(present.getCustomer(), present.getRequestId(), call, retry)) {
-            return;
+            return false;
         }
-        PartialRelease partial = partialReleases.planRelease(getExisting(key));
+        PartialRelease partial = partialReleases.planRelease(getExisting(key), calledAtS);
         if (partial != null) {
-            if (!awaitRecoveredMembers(present.getCustomer(), present.getRequestId(), call, retry)
-                    && !awaitOtherChange(present.getCustomer(), Reservations.getFeedId(present), call, retry)
-                    && partial.listRemainders().stream().noneMatch(member -> awaitOtherChange(member, call, retry))) {
-                partial.start(call, callTimeS.getAsLong(), ending -> answerAfterReleases(key, ending, call));
+            if (awaitRecoveredMembers(present.getCustomer(), present.getRequestId(), call, retry)
+                    || awaitOtherChange(present.getCustomer(), Reservations.getFeedId(present), call, retry)
+                    || partial.listRemainders().stream().anyMatch(member -> awaitOtherChange(member, call, retry))) {
+                return false;
             }
-            return;
+            partial.start(call, calledAtS, ending -> answerAfterReleases(key, ending, call));
+            return true;
         }
         Reservation lostBackup = findLostBackup(present);
         if (lostBackup != null) {
             if (awaitOtherChange(present.getCustomer(), present.getFeedId(), call, retry)) {
-                return;
+                return false;
             }
             transactions.applyChanges(Group.newBuilder()
                     .setCustomer(present.getCustomer())
@@ -411,9 +425,9 @@ public final class CustomerHandler {
                     : change;
             if (other != null) {
                 other.retryAfterOutcome(call, retry);
-                return;
+                return false;
             }
-            releases.startRelease(ReleaseCredits.beginAfterWait(log, present, callTimeS.getAsLong(), feeds.getNowS())
+            releases.startRelease(ReleaseCredits.beginAfterWait(log, present, calledAtS, feeds.getNowS())
                     .build());
         }
         List<Reservation> ending = new ArrayList<>(List.of(present));
@@ -424,6 +438,7 @@ public final class CustomerHandler {
                     .forEach(ending::add);
         }
         answerAfterReleases(key, ending, call);
+        return true;
     }
 
     /** Answers with the reservation of {@code key}, once it and {@code ending} are released. */

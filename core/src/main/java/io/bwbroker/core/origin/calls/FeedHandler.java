@@ -9,6 +9,7 @@ import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.origin.attempts.Operation;
+import io.bwbroker.core.origin.calls.ReleaseTimes.CallTime;
 import io.bwbroker.core.origin.feeds.Feeds;
 import io.bwbroker.core.origin.feeds.ReleaseCredits;
 import io.bwbroker.core.origin.feeds.RequestSyntax;
@@ -32,7 +33,6 @@ import io.bwbroker.proto.Reservation;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -132,25 +132,26 @@ public record FeedHandler(
                                 .toStatus())));
     }
 
-    public void releaseFeed(String customer, String feedId, PendingCall<FeedStatus> call) {
+    public void releaseFeed(String customer, String feedId, long waitedMs, PendingCall<FeedStatus> call) {
         Identifiers.checkRequestId("feed_id", feedId);
         releaseFeed(
                 customer,
                 feedId,
-                customers.releaseTimes.trackCall(StoreKeys.createFeedKey(customer, feedId), call),
+                customers.releaseTimes.trackCall(customer, StoreKeys.createFeedKey(customer, feedId), waitedMs, call),
                 call);
     }
 
-    private void releaseFeed(String customer, String feedId, LongSupplier callTimeS, PendingCall<FeedStatus> call) {
-        Runnable retry = () -> releaseFeed(customer, feedId, callTimeS, call);
+    private void releaseFeed(String customer, String feedId, CallTime callTime, PendingCall<FeedStatus> call) {
+        Runnable retry = () -> releaseFeed(customer, feedId, callTime, call);
         loadFeed(customer, feedId, Reply.Kind.CONFLICT, call, feed -> {
             if (customers.awaitOtherChange(customer, feed.feed().getFeedId(), call, retry)) {
+                callTime.appendRecord();
                 return;
             }
             if (!feed.feed().getReleased() || !feed.feed().getDeleted()) {
                 transactions.applyChanges(Group.newBuilder()
                         .setCustomer(customer)
-                        .setReleasedAtS(callTimeS.getAsLong())
+                        .setReleasedAtS(callTime.getTimeS())
                         .addAllReleasedRequestIds(Lists.transform(feed.listBooked(), Reservation::getRequestId))
                         .addChanges(FeedChange.newBuilder()
                                 .setFeedId(feed.feed().getFeedId())

@@ -65,18 +65,36 @@ public final class PartialReleases {
     /** Returns null if {@code named} stands for a whole reservation, or for none. */
     @Nullable
     PartialRelease planRelease(Reservation named) {
+        return planReleaseAt(named, environment.getDomainTimeMs());
+    }
+
+    /** As {@link #planRelease(Reservation)}. Its remainders arrive at {@code calledAtS} if they can, because that time sets the credits. */
+    @Nullable
+    PartialRelease planRelease(Reservation named, long calledAtS) {
+        PartialRelease present = planRelease(named);
+        if (present == null || present.listRemainders().isEmpty() || calledAtS >= feeds.getNowS()) {
+            return present;
+        }
+        PartialRelease earlier = planReleaseAt(named, transactions.boundArrivalMs(present.feed, calledAtS * 1000));
+        return earlier != null
+                        && !earlier.listRemainders().isEmpty()
+                        && earlier.listRemainders().stream().allMatch(member -> member.getEndS() > feeds.getNowS())
+                ? earlier
+                : present;
+    }
+
+    private @Nullable PartialRelease planReleaseAt(Reservation named, long timeMs) {
         if (!Reservations.wasConfirmed(named) || !feeds.needsRow(named)) {
             return null;
         }
-        long nowMs = environment.getDomainTimeMs();
         FeedState feed = feeds.getFeed(named);
-        NamedPart part = NamedPart.resolve(feed, named, nowMs / 1000);
+        NamedPart part = NamedPart.resolve(feed, named, timeMs / 1000);
         if (part.isSingleRelease(feed) || feed.feed().getDeleted()) {
             return null;
         }
-        FeedPlanner.Plan plan = feeds.createPlanner(feed, nowMs / 1000).planRelease(part);
+        FeedPlanner.Plan plan = feeds.createPlanner(feed, timeMs / 1000).planRelease(part);
         List<Reservation> members = plan.members().stream()
-                .map(member -> member.toBuilder().setArrivalMs(nowMs).build())
+                .map(member -> member.toBuilder().setArrivalMs(timeMs).build())
                 .toList();
         return new PartialRelease(feed, part, new FeedPlanner.Plan(plan.intent(), members, plan.releases()));
     }

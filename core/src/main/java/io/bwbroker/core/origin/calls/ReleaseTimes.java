@@ -4,50 +4,65 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.origin.flow.PendingCalls.PendingCall;
 import io.bwbroker.core.state.ClockGuard;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.util.function.LongSupplier;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.ReleaseCalls;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.ReleaseCall;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the time of a release that cannot be recorded yet, such as one that waits for another change of its feed. A call that times out has
- * no further effect, but its repetition inherits its time. See journal/decisions/waiting-releases.md.
+ * Keeps the time of a release that cannot be recorded yet, because it is shed or waits for another change of its feed. Such a call has
+ * no further effect, but its repetition inherits its time, also from another leader. See journal/decisions/waiting-releases.md.
  */
-final class ReleaseTimes {
-    /** A client repeats a call within a {@code Retry-After} of at most 10 s, and that repetition may be shed. */
-    private static final long RETENTION_MS = 30_000;
+record ReleaseTimes(ReleaseCalls calls, LeaderLog log, BrokerEnvironment environment) {
+    /** The time of one call. */
+    final class CallTime {
+        private final String customer;
+        private final ByteString key;
+        private long calledAtS;
 
-    private record ExpiredCall(long calledAtS, long expiryMs) {}
+        private CallTime(String customer, ByteString key, long waitedMs) {
+            this.customer = customer;
+            this.key = key;
+            this.calledAtS = environment.getDomainTimeMs() / 1000 - waitedMs / 1000;
+        }
 
-    private final BrokerEnvironment environment;
-    /** In the order of their expiry. */
-    private final SequencedMap<ByteString, ExpiredCall> expiredCallsByKey = new LinkedHashMap<>();
+        /** The result is no earlier than the other domains accept. */
+        long getTimeS() {
+            ReleaseCall earlier = findLogged(key);
+            if (earlier != null) {
+                calledAtS = Math.min(calledAtS, earlier.getCalledAtS());
+            }
+            long nowS = environment.getDomainTimeMs() / 1000;
+            return Math.clamp(calledAtS, nowS - ClockGuard.MAX_RELEASE_WAIT_S, nowS);
+        }
 
-    ReleaseTimes(BrokerEnvironment environment) {
-        this.environment = environment;
+        /** Logs the time for a repetition of the call. */
+        void appendRecord() {
+            ReleaseCall.Builder call =
+                    ReleaseCall.newBuilder().setCustomer(customer).setKey(key).setCalledAtS(getTimeS());
+            log.append(LogRecord.newBuilder().setReleaseCall(call)).markAwaited();
+        }
     }
 
-    /** Returns the source of the release time of {@code call}, which has just arrived for the reservation or feed with {@code key}. */
-    LongSupplier trackCall(ByteString key, PendingCall<?> call) {
-        long calledAtS = environment.getDomainTimeMs() / 1000;
+    /** {@code call} is for the reservation or feed with {@code key}, and has waited {@code waitedMs} in its node. */
+    CallTime trackCall(String customer, ByteString key, long waitedMs, PendingCall<?> call) {
+        CallTime time = new CallTime(customer, key, waitedMs);
         call.onTimeout(() -> {
-            expiredCallsByKey.putLast(
-                    key, new ExpiredCall(selectTimeS(key, calledAtS), environment.getMonotonicMs() + RETENTION_MS));
+            time.appendRecord();
             call.failWithoutOutcome();
         });
-        return () -> selectTimeS(key, calledAtS);
+        return time;
     }
 
-    /** The result is no earlier than the other domains accept. */
-    private long selectTimeS(ByteString key, long calledAtS) {
-        while (!expiredCallsByKey.isEmpty()
-                && expiredCallsByKey.firstEntry().getValue().expiryMs <= environment.getMonotonicMs()) {
-            expiredCallsByKey.pollFirstEntry();
+    /** Nothing else bounds the number of these calls, and {@code key} may not exist. */
+    void recordShedCall(String customer, ByteString key) {
+        if (!log.isBacklogHalfFull() && (findLogged(key) != null || calls.hasCapacity(customer))) {
+            new CallTime(customer, key, 0).appendRecord();
         }
-        ExpiredCall earlier = expiredCallsByKey.get(key);
-        long nowS = environment.getDomainTimeMs() / 1000;
-        return Math.clamp(
-                earlier == null ? calledAtS : Math.min(earlier.calledAtS, calledAtS),
-                nowS - ClockGuard.MAX_RELEASE_WAIT_S,
-                nowS);
+    }
+
+    private @Nullable ReleaseCall findLogged(ByteString key) {
+        return calls.findCall(key, environment.getDomainTimeMs());
     }
 }

@@ -12,7 +12,6 @@ import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Disruptions;
-import io.bwbroker.core.origin.attempts.Deadline;
 import io.bwbroker.core.origin.attempts.HeldAttempt;
 import io.bwbroker.core.origin.attempts.Offers;
 import io.bwbroker.core.origin.attempts.OpenSignal;
@@ -44,6 +43,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -277,7 +277,14 @@ public final class Transaction {
     void negotiate(RequestQueue.Permit newPermit) {
         permit = newPermit;
         if (group != null) {
-            negotiateGroup(newPermit, transactions.sequences.takeGroupArrivalMs());
+            GroupSetup setup = new GroupSetup(
+                    transactions,
+                    this,
+                    group,
+                    newPermit,
+                    transactions.sequences.takeGroupArrivalMs(selectGroupArrivalMs()));
+            abortAction = setup::cancel;
+            setup.start();
             return;
         }
         Member member = members.getFirst();
@@ -292,26 +299,30 @@ public final class Transaction {
         negotiateSingle(newPermit, search);
     }
 
-    private void negotiateGroup(RequestQueue.Permit newPermit, long arrivalMs) {
-        permit = newPermit;
-        GroupSetup setup = new GroupSetup(transactions, this, Objects.requireNonNull(group), newPermit, arrivalMs);
-        abortAction = setup::cancel;
-        setup.start();
+    /** A group that changes a feed keeps its recorded time after a wait or a failover, because that sets its credits. Otherwise the result is the present. */
+    private long selectGroupArrivalMs() {
+        long recordedMs = members.getFirst().reservation.getArrivalMs();
+        long nowMs = transactions.environment.getDomainTimeMs();
+        if (group == null || recordedMs / 1000 >= nowMs / 1000) {
+            return nowMs;
+        }
+        Feeds feeds = transactions.feeds;
+        return Stream.concat(
+                        group.getChangesList().stream().map(FeedChange::getFeedId),
+                        members.stream().map(member -> member.reservation.getFeedId()))
+                .distinct()
+                .flatMap(feedId -> Stream.ofNullable(feeds.findFeedMember(group.getCustomer(), feedId)))
+                .filter(Reservations::wasConfirmed)
+                .mapToLong(member -> transactions.boundArrivalMs(feeds.getFeed(member), recordedMs))
+                .max()
+                .orElse(nowMs);
     }
 
-    /** As {@link #negotiate}, for a group that waits for its permit as a release does, and keeps its arrival time meanwhile. */
+    /** As {@link #negotiate}, for a group that waits for its permit as a release does. */
     public void queueGroupNegotiation() {
-        long arrivalMs = transactions.sequences.takeGroupArrivalMs();
         RequestQueue.Permit turn = transactions.flowControl.queueWork(members.getFirst().reservation);
         abortAction = () -> turn.runWhenGranted(turn::release);
-        turn.runWhenGranted(() -> {
-            abortAction = () -> {};
-            if (transactions.environment.getDomainTimeMs() - arrivalMs < Deadline.MAX_ARRIVAL_AGE_MS) {
-                negotiateGroup(turn, arrivalMs);
-            } else {
-                negotiate(turn);
-            }
-        });
+        turn.runWhenGranted(() -> negotiate(turn));
     }
 
     /** Ends the first phase without an outcome, and starts it again. */
@@ -338,8 +349,9 @@ public final class Transaction {
         }
         long timeMs = transactions.environment.getDomainTimeMs();
         Member first = members.getFirst();
-        // The other domains compare the arrival time with their clocks. A group takes a new one anyway.
-        if (Math.abs(timeMs - first.reservation.getArrivalMs()) > ClockGuard.MAX_SIGNAL_DELAY_S * 1000) {
+        // The other domains compare the arrival time with their clocks.
+        if (Math.abs(timeMs - first.reservation.getArrivalMs()) > ClockGuard.MAX_SIGNAL_DELAY_S * 1000
+                && selectGroupArrivalMs() >= timeMs) {
             first.reservation =
                     first.reservation.toBuilder().setArrivalMs(timeMs).build();
             log.append(LogRecord.newBuilder().setReservation(first.reservation));

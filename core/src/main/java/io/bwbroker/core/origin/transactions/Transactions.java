@@ -4,9 +4,11 @@ import com.google.common.collect.ImmutableMultimap;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.origin.attempts.Attempts;
+import io.bwbroker.core.origin.attempts.Deadline;
 import io.bwbroker.core.origin.attempts.Sequences;
 import io.bwbroker.core.origin.feeds.Feeds;
 import io.bwbroker.core.origin.feeds.OutageEventRebuilder;
@@ -106,6 +108,21 @@ public final class Transactions {
             attempts.getRecentSetups().recordStart(members.get(i), callStartMs, transaction.getStartMs());
         }
         return transaction;
+    }
+
+    /**
+     * Returns the arrival time of a change of {@code feed} that was called at {@code calledMs}. It follows the feed's other changes, which
+     * are ordered by that time. It is the present after a loss of data, or if the other domains would soon reject it.
+     */
+    public long boundArrivalMs(FeedState feed, long calledMs) {
+        long lastChangeMs = feed.reservations().stream()
+                .mapToLong(Reservation::getArrivalMs)
+                .reduce(feed.feed().getChangedMs(), Math::max);
+        long arrivalMs = Math.max(calledMs, lastChangeMs + 1);
+        long nowMs = environment.getDomainTimeMs();
+        return calledMs > state.getHeaderView().getIncarnation() && nowMs - arrivalMs < Deadline.MAX_ARRIVAL_AGE_MS
+                ? Math.min(arrivalMs, nowMs)
+                : nowMs;
     }
 
     public Transaction.@Nullable Member findMember(ByteString reservationKey) {
