@@ -97,7 +97,7 @@ That is more than its 10 signals a second, so its queue grew without bound, and 
 | Only a quarter of the time since all markers were last back | 6 of those 9 |
 | Only raising the 4 s to 60 s | 0 of those 9. Not chosen: one late marker and one lost would delay a hold's release beyond 10 s. |
 
-The cost: after round trips of 10 s, a lost signal waits for up to four of its round trips, and at most a minute. A new session still repeats its signals at once.
+The cost was that after round trips of 10 s, a lost signal waited for up to a minute, until the [probes](#probes-of-backed-off-paths) below. A new session still repeats its signals at once.
 
 The race of 400 on real processes (`chaos last-capacity`, three alternating runs) has a median round of 136 ms (135 to 137) against 124 ms (116 to 131) in the previous release. In three runs each on a busy machine,
 a path through a killed or stopped carrier was refused after 4.1 to 4.5 s in both. A replacement away from a killed one took 0.3 to 0.5 s in both, and from a stopped one 2.8 to 3.1 s against 1.6.
@@ -108,7 +108,7 @@ a path through a killed or stopped carrier was refused after 4.1 to 4.5 s in bot
 | --- | --- |
 | A signal that a marker has overtaken | Once without a limit. Then 32 a second on each path, and two more for each that is answered. |
 | A signal whose markers have not returned for about 4 s | One a second toward each neighbour |
-| A marker | After half of its wait or the last round trip, between 0.3 and 4 s. After a quarter of a longer wait, or four round trips that stay above 10 s, up to 60 s. |
+| A marker | After half of its wait or the last round trip, between 0.3 and 4 s. After a quarter of a longer wait, or four round trips that stay above 10 s, up to 60 s. Such paths also share one marker in 4 s toward each neighbour. |
 
 ## Sharing the evidence of a queue
 
@@ -143,7 +143,22 @@ counted as two samples of a standing queue. The path then sent no marker for 40 
 | A sample begins only with a marker that was sent after the previous sample began | 1 of 600 (seed 240). A reviewer pointed out that the table above had already rejected this. |
 | **The least of three samples instead of two** | 0 of 600 |
 
-Three markers in a row that faults delay by 10 s each still look like a queue. `PathMonitorTest` has both cases.
+Three markers in a row that faults delay by 10 s each still look like a queue.
 
 Seed 3629 failed in the same run, because its check was wrong. A group of six was first recorded during the final retries, and its search took 5.8 s, while the check allowed one call of 5 s.
 A new request may now be pending once; a recorded one must still be final at once. A second reviewer found nothing weaker that is promised.
+
+## Probes of backed-off paths
+
+No count of samples can fix that: a delay of any length can end, and only a new marker shows it. So some marker must leave every few seconds while a signal waits, whatever was measured.
+One for each path is what saturated a domain.
+
+| Option | Verdict |
+| --- | --- |
+| The next marker follows the last one's return at once | Not built. If it is lost, its successor still waits for up to a minute. |
+| Any fast path through the neighbour ends the backoff | Not built. A path that avoids the slow domain is always fast. |
+| **The backed-off paths through one neighbour take turns to send one marker in 4 s** | The rate does not grow with the paths. A fast answer on such a path makes each of the others send one at once. No load seed of 600 fails. |
+
+It also covers the backoff after a long wait for lost markers. `SlowPathTest.resolvesHoldsSoonAfterALongDelayHasEnded` fails without it.
+
+While other paths through the same neighbour are still slow, one that has recovered waits for its turn, which is 4 s for each of them and at most the minute. That time is caused by a domain's queue, which the third promise excludes.

@@ -27,10 +27,9 @@ A window of 4 adds about seven round trips to every burst of 512, and moves the 
 
 **Fix.** [Markers](../../decisions/path-markers.md) tell a slow path from a dead one, and nothing is repeated while it waits. The race has no `timeout` at 5 or 10 ms a signal.
 
-**Proofs of the remaining limits.**
+**Proof of the remaining limit.**
 
 - *A shed request can be shed again.* A request is shed only while its customer has work under way toward that destination, so each shedding accompanies progress of that customer, and a
   finite backlog ends. If a customer offers more than its share forever, the number of its unserved requests grows without bound, whatever their order.
-- *A negotiation of four minutes is refused.* A neighbour that delays every marker and signal cannot be told from a starved one. Without a limit it would keep the holds of the domains before it forever.
 
 **Tests.** `ContentionTest.overloadedDomainCausesNoTimeoutAndKeepsNoHold`, `SlowPathTest` and `RandomSimulationTest.loadCausesNoRefusal`.

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.ImmutableMap;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.ReleaseStatuses;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.proto.Attempt;
@@ -694,28 +695,29 @@ class CreditTest {
                 .isEqualTo(scenario.getReservation("feed").getReleasedAtS());
     }
 
+    /** For four minutes the revision keeps its arrival time, and so costs what it does without downtime. */
     @ParameterizedTest
-    @ValueSource(longs = {10_000, 100_000})
-    void revisionThatIsContinuedAfterTheEndOfAPartAddsNoCostForIt(long downtimeMs) {
+    @CsvSource({"0, false, 4", "10000, false, 4", "100000, false, 4", "250000, true, 0"})
+    void revisionThatIsContinuedAfterTheEndOfAPartAddsNoCostForIt(
+            long downtimeMs, boolean arrivesAfterTheEnd, long expectedCostMicros) {
         scenario.reserve("feed", scenario.createRequest(-600).setDurationS(605));
         reviseFeed("extra", FeedRevision.newBuilder().setExtendS(3_600));
-        base.dropSignals("d1", "d0", Signal.Type.HELD);
-        reviseFeed("lower", FeedRevision.newBuilder().setMbps(1_800));
-        base.stop("d0");
-        base.runForMs(downtimeMs);
-        base.deliverAllSignals();
-
-        scenario.restart("d0");
+        if (downtimeMs > 0) {
+            base.dropSignals("d1", "d0", Signal.Type.HELD);
+            reviseFeed("lower", FeedRevision.newBuilder().setMbps(1_800));
+            base.stop("d0");
+            base.runForMs(downtimeMs);
+            base.deliverAllSignals();
+            scenario.restart("d0");
+        }
 
         GroupStatus status =
                 reviseFeed("lower", FeedRevision.newBuilder().setMbps(1_800)).getValue();
         Reservation ended = status.getReservations(0);
         assertThat(ended.getRefusal().getRule()).isEmpty();
-        assertThat(ended.getEndS()).isLessThan(ended.getArrivalMs() / 1000);
-        assertThat(scenario.getReservation("feed").getHopsList().stream()
-                        .mapToLong(Hop::getCreditMicros)
-                        .sum())
-                .isEqualTo(ended.getTotalMicros())
+        assertThat(ended.getEndS() < ended.getArrivalMs() / 1000).isEqualTo(arrivesAfterTheEnd);
+        assertThat(Reservations.sumCreditsMicros(scenario.getReservation("feed")))
+                .isEqualTo(ended.getTotalMicros() - expectedCostMicros)
                 .isEqualTo(ended.getReplacedCreditMicros());
     }
 
