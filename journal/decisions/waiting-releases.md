@@ -50,3 +50,10 @@ These are choices, not proofs:
 - A group keeps its time for 4 minutes, and a single replacement for 1 minute after a failover. A later one takes the present, and so does a release behind it.
 
 **The cost.** A customer that gets its own release shed, with 14,000 unanswered calls, can decide for up to 10 minutes whether to repeat it. A pending change of the feed already gave it that choice.
+
+## Two random seeds
+
+These changes shifted the random histories, and 2 of 24,160 seeds then failed. Neither involves a release that waits.
+
+- **Seed 14996.** A replacement had taken over running extra time, and then the clocks stepped back by an hour. The second before the takeover looked undelivered again, so the next replacement counted its duration from there. `NamedPart` now takes that time for delivered.
+- **Seed 1159.** The check was wrong. A `RELEASE` and five markers were lost, so a replacement got 201 after 4 s of silence, as documented. The check counted the silence only from the first `COMMIT`, which had been lost too. It now also counts from the first `RELEASE`.

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Records when a path was unreachable: one of its borders had no session, or its origin was paused or had to repeat an unanswered signal. That counts only together with an injected fault on the path. */
 final class ReachabilityModel {
@@ -30,6 +31,9 @@ final class ReachabilityModel {
     /** When the first {@code COMMIT} was sent, by reservation ID. */
     private final Map<String, Long> commitTimesMs = new HashMap<>();
 
+    /** When the first {@code RELEASE} was sent, by reservation ID. */
+    private final Map<String, Long> releaseTimesMs = new HashMap<>();
+
     /** By reservation ID. */
     private final Map<String, RepeatedRelease> repeatedReleases = new HashMap<>();
 
@@ -46,6 +50,7 @@ final class ReachabilityModel {
         }
         if (signal.getType() == Signal.Type.RELEASE) {
             String id = Envelope.getReservationId(attempt);
+            releaseTimesMs.putIfAbsent(id, sender.getSimulationTimeMs());
             if (isRepetition || repeatedReleases.containsKey(id)) {
                 repeatedReleases.put(id, new RepeatedRelease(sender, Long.MAX_VALUE));
             }
@@ -84,7 +89,9 @@ final class ReachabilityModel {
         long commitMs = commitTimesMs.getOrDefault(replacementId, sinceMs);
         long minDisconnectedMs = Math.max(sinceMs, commitMs);
         RepeatedRelease release = repeatedReleases.get(oldId);
-        return (sinceMs <= commitMs + SILENCE_MS && commitMs + SILENCE_MS <= nowMs)
+        // A repeated COMMIT delays the release, whose own silence then begins later.
+        return LongStream.of(commitMs, releaseTimesMs.getOrDefault(oldId, commitMs))
+                        .anyMatch(sentMs -> sinceMs <= sentMs + SILENCE_MS && sentMs + SILENCE_MS <= nowMs)
                 || (release != null && release.answerTimeMs() >= sinceMs)
                 || repetitionTimesMs.getOrDefault(path, Long.MIN_VALUE) >= sinceMs
                 || resumeTimesMs.getOrDefault(path.getFirst(), Long.MIN_VALUE) >= sinceMs

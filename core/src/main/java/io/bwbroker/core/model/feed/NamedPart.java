@@ -30,7 +30,10 @@ public record NamedPart(Reservation named, Reservation present, long startS, lon
             return whole;
         }
         List<FeedSegment> segments = LegSegments.listExtraTime(feed.getIntent(), named);
-        RangeSet<Long> undelivered = getUndeliveredTime(feed, named, nowS);
+        // What preceded a takeover stays delivered if the clocks step back.
+        long deliveredUntilS =
+                version.getStartS() <= version.getArrivalMs() / 1000 ? Math.max(nowS, version.getStartS()) : nowS;
+        RangeSet<Long> undelivered = getUndeliveredTime(feed, named, deliveredUntilS);
         boolean isOwn = Reservations.isUnreleased(version)
                 && Reservations.getSegmentId(version).equals(Reservations.getSegmentId(named));
         if (isOwn
