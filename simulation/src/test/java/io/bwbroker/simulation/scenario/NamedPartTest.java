@@ -305,6 +305,19 @@ class NamedPartTest {
     }
 
     @Test
+    void durationCountsFromATakeoverAfterTheClocksHaveSteppedBack() {
+        feeds.reserve("feed", createRequest().setStartS(feeds.getNowS()).setDurationS(5));
+        feeds.extend("extra", "feed");
+        feeds.scenario.runForMs(30_000);
+        Reservation wider = feeds.reserve("wider", createReplacement("extra").setMbps(2_000));
+        feeds.scenario.setClockOffsetMs("d0", -10_000);
+
+        Reservation longer = feeds.reserve("longer", createReplacement("wider").setDurationS(3_600));
+
+        assertThat(longer.getEndS()).isEqualTo(wider.getStartS() + 3_600);
+    }
+
+    @Test
     void feedDoesNotEndInReleasedTime() {
         feeds.reserve("feed", createRequest());
         feeds.extend("first", "feed");
