@@ -86,3 +86,7 @@ Before, a new backup waited for the window of quotes, which admits one call of a
 The two changes were not measured singly. A probe in that run gave the cause of all 107 answers with 503, its closed loops included: the call had reached its 5 s, and a replication round (45) or its deposit (62) took more than the further 0.9 s.
 
 `scripts/bench-overload` took its capacity from one closed loop of 8 s, with the same mix as the burst. One build gave 5,910 and 7,980 calls/s. A low figure both lowers the load and raises the percentage, so the best of four loops now counts.
+
+**Ten times the capacity still misses 80%.** One run of `bench-overload 10 30 all medium`, on 4 cores that a load average of 50 to 90 shared, had 76% of 768 calls/s, with no refusal, error or election, and a clean audit.
+Its 230,227 calls got 1.6 million 429s and 65,587 503s, whose cause was not probed, and were resent 1.7 million times. Releases are not shed by age, yet took a median of 14 s. So on such starved nodes even reading and shedding
+200,000 calls that return every 10 s probably leaves a backlog in the socket. A longer `Retry-After` is the next thing to try.
