@@ -90,3 +90,6 @@ The two changes were not measured singly. A probe in that run gave the cause of 
 **Ten times the capacity still misses 80%.** One run of `bench-overload 10 30 all medium`, on 4 cores that a load average of 50 to 90 shared, had 76% of 768 calls/s, with no refusal, error or election, and a clean audit.
 Its 230,227 calls got 1.6 million 429s and 65,587 503s, whose cause was not probed, and were resent 1.7 million times. Releases are not shed by age, yet took a median of 14 s. So on such starved nodes even reading and shedding
 200,000 calls that return every 10 s probably leaves a backlog in the socket. A longer `Retry-After` is the next thing to try.
+
+**So does twice the capacity on those cores.** One run of `bench-overload 2 30 all medium` had 67% of 1,225 calls/s, and was otherwise clean. Its closed loops ranged from 1,067 to 1,225 calls/s, and it had 196,896 resends.
+The second customer resent 98 of 317 calls although none took over 2.2 s. That points to the clients' silence timeout of 300 ms, after which they repeat every open call, and not to their response timeout.
