@@ -63,6 +63,12 @@ Two faults showed only on the saturated machine, in the acceptance tests:
 - **Two concurrent purchases with one ID were both booked.** The second read the index before the first was recorded, and the claims after they were dropped. The claim now reads the index again.
 - **Webhooks fell behind a receiver that closes each connection.** The JDK's client reused about 180 closing connections in about 2,800 deliveries, and each cost the retry delay of 500 ms. A lost connection is now retried once without a delay.
 
+A review found three more in the Netty client:
+
+- **A response was copied again for each frame,** about 2 GB for a body of 8 MB, on a loop that other origins share. The frames are now joined once.
+- **No timeout covered the wait for the node's `SETTINGS`.** A connection that was dropped just after its TLS handshake was never replaced.
+- **A socket that could not be created ended the reconnections to its node,** since Netty never closes its placeholder channel. This case has no test.
+
 ## Other choices
 
 - **Jetty** serves HTTP/2, which the JDK's server lacks. The node's own Netty server is tied to its state thread and its forwarding. The console's handler now runs in either server.

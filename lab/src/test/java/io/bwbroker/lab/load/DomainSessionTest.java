@@ -3,6 +3,7 @@ package io.bwbroker.lab.load;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.bwbroker.cli.support.session.ConnectionPolicy;
 import io.bwbroker.cli.support.session.DomainSession;
 import io.bwbroker.cli.support.session.NodeResponse;
@@ -14,6 +15,8 @@ import io.bwbroker.node.security.CertificateAuthority;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -43,10 +46,12 @@ class DomainSessionTest {
     private LoopbackServer node;
     private ServerSocket proxy;
     private volatile int droppedTunnelCount;
+    private volatile int stalledTunnelCount;
+    private volatile String responseBody = "{}";
 
     @BeforeEach
     void startServers() throws IOException {
-        node = new LoopbackServer(1, NODE_HOST, (_, _) -> new LoopbackServer.Response(200, "{}", Map.of()));
+        node = new LoopbackServer(1, NODE_HOST, (_, _) -> new LoopbackServer.Response(200, responseBody, Map.of()));
         proxy = new ServerSocket(0, 0, LOOPBACK);
         Thread.startVirtualThread(() -> {
             try {
@@ -107,6 +112,29 @@ class DomainSessionTest {
         assertThat(sendCall(session)).isEqualTo(200);
     }
 
+    @Test
+    void replacesConnectionThatStallsAfterTlsHandshake() {
+        stalledTunnelCount = 1;
+
+        assertThat(sendCall(startSession(NODE_HOST))).isEqualTo(200);
+    }
+
+    @Test
+    void allocatesLinearMemoryForLargeResponse() {
+        DomainSession session = startSession(NODE_HOST);
+        assertThat(sendCall(session)).isEqualTo(200);
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long earlierByteCount = session.runQuery(_ -> threads.getCurrentThreadAllocatedBytes());
+        responseBody = "0123456789".repeat(800_000);
+
+        byte[] body = fetchResponse(session).body();
+
+        assertThat(new String(body, US_ASCII).equals(responseBody)).isTrue();
+        long byteCount = session.runQuery(_ -> threads.getCurrentThreadAllocatedBytes());
+        // A copy of the body for each frame would allocate 244 times its length.
+        assertThat(byteCount - earlierByteCount).isLessThan(50L * body.length);
+    }
+
     private DomainSession startSession(String host) {
         DomainEndpoint domain = new DomainEndpoint(
                 "north",
@@ -130,14 +158,18 @@ class DomainSessionTest {
 
     /** Returns the final status. */
     private static int sendCall(DomainSession session) {
-        CompletableFuture<Integer> status = new CompletableFuture<>();
+        return fetchResponse(session).status();
+    }
+
+    private static NodeResponse fetchResponse(DomainSession session) {
+        CompletableFuture<NodeResponse> result = new CompletableFuture<>();
         session.submitCall(new OpenCall("GET", "/v1/directory", new byte[0]) {
             @Override
             protected void handleFinalResponse(NodeResponse response) {
-                status.complete(response.status());
+                result.complete(response);
             }
         });
-        return status.join();
+        return result.join();
     }
 
     private void openTunnel(Socket client) throws IOException {
@@ -155,8 +187,27 @@ class DomainSessionTest {
         URI nodeUrl = node.getEndpoint().nodeUrls().getFirst();
         Socket server = new Socket(LOOPBACK, nodeUrl.getPort());
         client.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(US_ASCII));
+        if (tunnelIndex < stalledTunnelCount) {
+            Thread.startVirtualThread(() -> relayOnlyHandshake(client, server));
+            return;
+        }
         Thread.startVirtualThread(() -> copyBytes(tunnelIndex, client, server));
         Thread.startVirtualThread(() -> copyBytes(tunnelIndex, server, client));
+    }
+
+    /** One round trip completes the client's TLS 1.3 handshake. The tunnel then stays open until the client closes it. */
+    private static void relayOnlyHandshake(Socket client, Socket server) {
+        try (client;
+                server) {
+            byte[] buffer = new byte[16 << 10];
+            server.getOutputStream()
+                    .write(buffer, 0, Math.max(0, client.getInputStream().read(buffer)));
+            client.getOutputStream()
+                    .write(buffer, 0, Math.max(0, server.getInputStream().read(buffer)));
+            client.getInputStream().transferTo(OutputStream.nullOutputStream());
+        } catch (IOException _) {
+            // The client has reset the connection.
+        }
     }
 
     private void copyBytes(int tunnelIndex, Socket source, Socket target) {

@@ -10,7 +10,7 @@ import java.util.Map;
  * @param environment has {@code https_proxy} and {@code no_proxy}
  * @param maxReconnectDelay the delay doubles with each failed attempt, up to this
  * @param idlePingDelay after which an idle connection is pinged, so that no firewall drops it
- * @param maxSilence after which a connection that answers no ping is replaced
+ * @param maxSilence after which a connection that answers no ping, or is not yet established, is replaced
  */
 public record ConnectionPolicy(
         Map<String, String> environment, Duration maxReconnectDelay, Duration idlePingDelay, Duration maxSilence) {

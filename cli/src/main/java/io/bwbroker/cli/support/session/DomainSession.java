@@ -144,8 +144,8 @@ public final class DomainSession {
     void handleResponse(Exchange exchange, NodeConnection connection) {
         OpenCall openCall = exchange.openCall;
         int status = exchange.status;
-        NodeResponse response =
-                new NodeResponse(status, exchange.headers, exchange.body, exchange.sentNanos, System.nanoTime());
+        NodeResponse response = new NodeResponse(
+                status, exchange.headers, exchange.assembleBody(), exchange.sentNanos, System.nanoTime());
         openCall.recordResponse(response);
         boolean wasLastAwaited = stopAwaiting(exchange);
         if (status == 503 && connection == leader) {

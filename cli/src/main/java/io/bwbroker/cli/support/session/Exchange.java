@@ -1,9 +1,12 @@
 package io.bwbroker.cli.support.session;
 
+import com.google.common.primitives.Bytes;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http2.EmptyHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 
 /** One HTTP request for a call and its response so far. Confined to the domain's event loop. */
 final class Exchange {
@@ -21,7 +24,7 @@ final class Exchange {
 
     int status;
     Http2Headers headers = EmptyHttp2Headers.INSTANCE;
-    byte[] body = {};
+    private final List<byte[]> bodyChunks = new ArrayList<>(1);
 
     Exchange(OpenCall openCall, long sentNanos, long timeoutNanos, boolean cancelOnTimeout) {
         this.openCall = openCall;
@@ -31,8 +34,10 @@ final class Exchange {
     }
 
     void appendBody(ByteBuf data) {
-        int offset = body.length;
-        body = Arrays.copyOf(body, offset + data.readableBytes());
-        data.getBytes(data.readerIndex(), body, offset, data.readableBytes());
+        bodyChunks.add(ByteBufUtil.getBytes(data));
+    }
+
+    byte[] assembleBody() {
+        return bodyChunks.size() == 1 ? bodyChunks.getFirst() : Bytes.concat(bodyChunks.toArray(byte[][]::new));
     }
 }

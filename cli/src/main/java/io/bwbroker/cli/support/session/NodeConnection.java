@@ -55,7 +55,7 @@ final class NodeConnection extends Http2EventAdapter {
     private int nextStreamId;
     private long reconnectNanos = System.nanoTime();
     private long reconnectDelayNanos = ConnectionPolicy.MIN_RECONNECT_DELAY.toNanos();
-    /** The last read, or the first request after an idle period. */
+    /** The last read, the first request after an idle period, or the start of the connection attempt. */
     private long activityNanos;
 
     /** No awaited exchange times out earlier. */
@@ -140,6 +140,11 @@ final class NodeConnection extends Http2EventAdapter {
         if (open == null) {
             if (channel == null && nowNanos - reconnectNanos >= 0) {
                 openChannel();
+            } else if (channel != null
+                    && nowNanos - activityNanos > policy.maxSilence().toNanos()) {
+                // Netty's timeouts end with the TLS handshake.
+                lastError = "no HTTP/2 connection after " + policy.maxSilence().toSeconds() + " s";
+                Channels.abortChannel(channel);
             }
             return false;
         }
@@ -226,6 +231,13 @@ final class NodeConnection extends Http2EventAdapter {
             handleClose();
             return;
         }
+        if (connected.cause() != null) {
+            // Without a free file descriptor there is no socket, and closeFuture() never completes.
+            recordError(connected.cause());
+            handleClose();
+            return;
+        }
+        activityNanos = System.nanoTime();
         connected.addListener(result -> {
             if (!result.isSuccess()) {
                 recordError(result.cause());
