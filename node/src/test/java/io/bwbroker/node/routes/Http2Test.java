@@ -198,7 +198,10 @@ class Http2Test extends ThreadingFixture {
                 .isEqualTo(TestDomain.NOW);
     }
 
-    /** Each call occupies the state thread for {@code turnTimeoutMs}, so one that is queued behind another times out. */
+    /**
+     * Each call occupies the state thread for {@code turnTimeoutMs}, so one that is queued behind another times out.
+     * The time slices decide which calls those are.
+     */
     @ParameterizedTest
     @CsvSource({"NORMAL, 429", "HIGH, 200"})
     void shedsBacklogOfTheStateThreadExceptReleases(Route.Priority priority, int expectedStatus) throws Exception {
@@ -211,12 +214,16 @@ class Http2Test extends ThreadingFixture {
                 .withPriority(priority);
         domain.run(() -> domain.nodes.getFirst().server.getRoutes().add(route));
         try (Http2Socket socket = new Http2Socket(domain, 0)) {
-            int streamId = 0;
-            for (int index = 0; index < 10; index++) {
-                streamId = socket.writeRequest("GET", "/slow", CUSTOMER_TOKEN, "");
+            int callCount = 10;
+            for (int index = 0; index < callCount; index++) {
+                socket.writeRequest("GET", "/slow", CUSTOMER_TOKEN, "");
+            }
+            List<Integer> statuses = new ArrayList<>();
+            while (statuses.size() < callCount) {
+                statuses.add(socket.readStatus(Http2Socket.ANY_STREAM));
             }
 
-            assertThat(socket.readStatus(streamId)).isEqualTo(expectedStatus);
+            assertThat(statuses).containsOnly(200, expectedStatus);
         }
     }
 
