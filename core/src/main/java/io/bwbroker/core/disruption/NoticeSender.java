@@ -69,12 +69,12 @@ public final class NoticeSender {
         /** Replaces an earlier notice of the same outage. If an equal one has stalled, the work that follows from that is started again. */
         final void start() {
             Notice earlier = notices.get(getKey());
-            if (earlier == null || !earlier.disruption.equals(disruption) || earlier.source != source) {
-                if (earlier != null) {
-                    earlier.cancel();
-                }
+            if (earlier == null) {
                 notices.put(getKey(), this);
                 scheduler.getOutbox().add(this);
+            } else if (!earlier.disruption.equals(disruption) || earlier.source != source) {
+                notices.put(getKey(), this);
+                scheduler.getOutbox().replace(earlier, this);
             } else if (earlier.hasStalled()) {
                 // In a task of its own, so that it does not fill the window of the sweep.
                 scheduler.enqueue(() -> earlier.onStalled());

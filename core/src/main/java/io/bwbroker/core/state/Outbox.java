@@ -1,5 +1,7 @@
 package io.bwbroker.core.state;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.Limits;
 import java.util.ArrayList;
@@ -41,6 +43,8 @@ public final class Outbox {
         private @Nullable OverduePath path;
         /** The sweep whose pass has added this entry. */
         private @Nullable Sweep<?> tracker;
+        /** The sources of the entries that this one has replaced. Their passes wait for its answer. */
+        private ImmutableSet<Sweep<?>> inheritedSources = ImmutableSet.of();
 
         private @Nullable List<String> signalPath;
         /** Whether the signal has been repeated, or has been left to its first repetition. */
@@ -228,6 +232,21 @@ public final class Outbox {
         }
     }
 
+    /** As {@link #add}, and ends {@code earlier}. That is no answer, so the source of {@code earlier} completes only after {@code entry}. */
+    public void replace(Entry earlier, Entry entry) {
+        if (earlier.outbox != null) {
+            ImmutableSet.Builder<Sweep<?>> sources =
+                    ImmutableSet.<Sweep<?>>builder().addAll(earlier.inheritedSources);
+            if (earlier.tracker != null && earlier.tracker == earlier.getSource()) {
+                sources.add(earlier.tracker);
+            }
+            entry.inheritedSources = sources.build();
+            entry.inheritedSources.forEach(source -> source.countEntries(1, 0));
+            earlier.cancel();
+        }
+        add(entry);
+    }
+
     /** As {@link #add}, for a signal that is needed only after a loss. It is first sent when a repetition would be. */
     public void addUnsent(Entry entry) {
         register(entry);
@@ -336,8 +355,10 @@ public final class Outbox {
         if (source != null && path.probes.size() < PROBES_PER_SILENT_PATH) {
             path.probes.add(entry);
         } else if (source != null && !path.probes.contains(entry)) {
-            source.markInterrupted();
-            path.interruptedSweeps.add(source);
+            for (Sweep<?> interrupted : Iterables.concat(List.of(source), entry.inheritedSources)) {
+                interrupted.markInterrupted();
+                path.interruptedSweeps.add(interrupted);
+            }
             detachEntry(entry);
             entry.onEvicted();
         }
@@ -398,6 +419,7 @@ public final class Outbox {
         if (entry.tracker != null) {
             entry.tracker.countEntries(-1, entry.outsideWindow ? 0 : -1);
         }
+        entry.inheritedSources.forEach(source -> source.countEntries(-1, 0));
     }
 
     private void moveToEnd(Entry entry, long nowMs) {

@@ -254,6 +254,24 @@ class CreditTest {
                 .containsExactly(Event.Type.CONFIRMED, Event.Type.IMPAIRED, Event.Type.RELEASED);
     }
 
+    /** The origin's recovery has the withdrawal announced again, while the first notice has no answer. */
+    @Test
+    void releaseCollectsAWithdrawnOutageThatARecoveryAnnouncesAgain() {
+        Reservation feed = scenario.reserve("feed", scenario.createRequest(-600));
+        base.dropSignals("d1", "d0", Signal.Type.DISRUPTED);
+        scenario.declareOutage("d3", "cut", "d3-destination", feed.getStartS() + 100, feed.getStartS() + 400);
+        scenario.withdrawOutage("d3", "cut");
+        base.restore("d0", base.createSnapshot("d0"));
+        base.startAndResume("d0");
+        base.runForMs(5_000);
+
+        Reservation released = scenario.startRelease("feed").getValue();
+
+        assertDeliveredTime("feed", released.getReleasedAtS() - feed.getStartS() - 300);
+        deliverAllSignals();
+        assertThat(scenario.listOutages("d3")).isEmpty();
+    }
+
     /** With a positive {@code startOffsetS}, the outage is withdrawn before its start. */
     @ParameterizedTest
     @CsvSource({"-100, ''", "-100, d0", "-100, d1", "-100, d3", "10, ''", "10, d0", "10, d1"})
