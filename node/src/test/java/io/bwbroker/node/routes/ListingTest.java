@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.node.http.listing.ReservationPage;
@@ -18,6 +19,8 @@ import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Decision;
+import io.bwbroker.proto.Feed;
+import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Reservation;
@@ -118,11 +121,28 @@ class ListingTest extends ThreadingFixture {
             for (Reservation row : List.of(
                     backup,
                     released.toBuilder().setRequestId("continued").build(),
+                    booked.toBuilder()
+                            .setPhase(Reservation.Phase.CONFIRMED)
+                            .setRequestId("extended")
+                            .build(),
+                    committing.toBuilder()
+                            .setRequestId("extension")
+                            .setFeedId("extended")
+                            .build(),
                     committing.toBuilder().setRequestId("recovered").build(),
                     released.toBuilder().setRequestId("released").build())) {
                 store.put(StoreKeys.createReservationKey("jelvane", row.getRequestId()), row);
             }
             store.put(Table.OPEN_RESERVATION.createKey(StoreKeys.createReservationKey("jelvane", "backup")), backup);
+            store.put(
+                    StoreKeys.createFeedKey("jelvane", "extended"),
+                    Feed.newBuilder()
+                            .setCustomer("jelvane")
+                            .setFeedId("extended")
+                            .setIntent(FeedIntent.newBuilder().setPrimary(Reservations.getLeg(booked)))
+                            .addRequestIds("extended")
+                            .addRequestIds("extension")
+                            .build());
         });
 
         JsonNode page =
@@ -131,7 +151,11 @@ class ListingTest extends ThreadingFixture {
         assertThat(page.get("feeds"))
                 .extracting(feed ->
                         feed.get("feed_id").asText() + " " + feed.get("state").asText() + " " + feed.has("uncertain"))
-                .containsExactly("continued ended true", "recovered ended true", "released released false");
+                .containsExactly(
+                        "continued ended true",
+                        "extended ended true",
+                        "recovered ended true",
+                        "released released false");
     }
 
     @Test

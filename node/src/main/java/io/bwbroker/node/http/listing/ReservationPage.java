@@ -82,7 +82,7 @@ public final class ReservationPage implements ChunkSource {
 
     private boolean visitReservation(JsonGenerator json, Reservation reservation, BooleanSupplier isChunkFull) {
         FeedState feed = kind == Kind.FEEDS ? findStartedFeed(reservation) : null;
-        boolean uncertain = Reservations.isCommitting(reservation);
+        boolean uncertain = feed != null && feed.reservations().stream().anyMatch(Reservations::isCommitting);
         if (feed != null
                 && feed.feed().getReleased()
                 && changingFeedIds.get().contains(feed.feed().getFeedId())) {
