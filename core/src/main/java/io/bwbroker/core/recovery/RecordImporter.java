@@ -383,10 +383,8 @@ record RecordImporter(
                         timesS.stream().distinct().count() == 1 ? List.of() : timesS.subList(1, timesS.size()))
                 .clearExtraCreditsMicros()
                 .addAllExtraCreditsMicros(record.extraCreditsMicros())
-                .addAllDisruptions(
-                        attemptRecord.hasReleasedAtS()
-                                ? List.of()
-                                : record.ownRelease().getDisruptionsList())
+                .clearDisruptions()
+                .addAllDisruptions(mergeDisruptions(attemptRecord, record))
                 .clearReleaseReceipts()
                 .addAllReleaseReceipts(record.releaseReceipts())
                 .build();
@@ -412,6 +410,14 @@ record RecordImporter(
                         .anyMatch(disruption ->
                                 Disruptions.isWriteOff(disruption, local.getDomain(), local.getDownstreamDomain()));
         return (presumed ? ReleaseStatuses.presumeCredit(released) : ReleaseStatuses.settleCredit(released)).build();
+    }
+
+    /** At the origin, {@code record} also has what the downstream domains have added to a release that was pending in the backup. */
+    private static List<Disruption> mergeDisruptions(AttemptRecord attemptRecord, VerifiedRecord record) {
+        List<Disruption> stored = attemptRecord.getDisruptionsList();
+        return attemptRecord.hasReleasedAtS() && !record.local().isOrigin()
+                ? stored
+                : Disruptions.merge(record.ownRelease().getDisruptionsList(), stored);
     }
 
     private ReleaseRecord createRelease(AttemptRecord released) {

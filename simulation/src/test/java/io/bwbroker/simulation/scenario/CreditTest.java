@@ -353,6 +353,34 @@ class CreditTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"d0", "d1"})
+    void restoreOfAPendingReleaseKeepsTheDisruptionsThatItHasCollected(String restoredId) {
+        Reservation feed = scenario.reserve("feed", scenario.createRequest(-600));
+        scenario.declareOutage("d3", "cut", "d3-destination", feed.getStartS(), feed.getEndS());
+        base.federation
+                .getNetwork()
+                .setInterceptor(envelope -> envelope.matches("d1", "d0", Signal.Type.DISRUPTED)
+                        || envelope.matches("d2", "d1", Signal.Type.RELEASED));
+        scenario.withdrawOutage("d3", "cut");
+        base.runForMs(30_000);
+        scenario.startTermination("d2", "feed");
+        scenario.startRelease("feed");
+        Snapshot snapshot = base.createSnapshot(restoredId);
+        deliverAllSignals();
+        Reservation released = scenario.getReservation("feed");
+        assertThat(released.getDisruptionsList()).hasSize(2);
+
+        base.restore(restoredId, snapshot);
+        base.startAndResume(restoredId);
+
+        assertThat(scenario.getReservation("feed").getDisruptionsList())
+                .containsExactlyInAnyOrderElementsOf(released.getDisruptionsList());
+        assertThat(scenario.getHistory("d0").listEvents(CheckedClient.CUSTOMER, 0, 10))
+                .extracting(Event::getType)
+                .endsWith(Event.Type.TERMINATED);
+    }
+
+    @ParameterizedTest
     @CsvSource({"d0, d0-source", "d3, d3-destination"})
     void terminationWithoutTheOriginCreditsAnEndedOutage(String ownerId, String linkId) {
         Reservation feed = scenario.reserve("feed", scenario.createRequest(-600));
