@@ -3,7 +3,7 @@
 A model that wrote none of the product listed what the requirements and the manual promise, recorded mixed calls under faults, and checked the record against each promise.
 The load and the checker extend those of the previous release, use no code of the product or its tests, and are not in this repository. The [first such check](independent-check.md) explains the method.
 
-No run lost a confirmed reservation, overbooked a link, charged twice, kept a hold for over 10 s or changed the outcome of a retry. Three lesser faults appeared, all after restores, and are fixed.
+No run overbooked a link, charged twice or kept a hold for over 10 s. Only [one run](#a-whole-path-loses-its-data), in which every domain of a path lost its data at once, lost confirmed reservations and changed the outcome of retries. Three lesser faults appeared, all after restores, and are fixed.
 
 ## Load
 
@@ -64,7 +64,7 @@ Each of the 38 new checks fails on a falsified record. So does each of the older
 
 ## Runs
 
-All ran on one 32-core machine with a load average of 40 to 110. Seeds 6001 to 6007 used JVMs, and the others of `cf57fd2a` the native image. Each load took 40 to 130 s.
+All ran on one 32-core machine with a load average of 40 to 110. Seeds 6001 to 6007 used JVMs, as did those with the fixes, and the others the native image. Each load took 40 to 130 s.
 
 | Seeds, on `cf57fd2a` | Faults | Calls | Fault count | Finds |
 | --- | --- | --- | --- | --- |
@@ -78,6 +78,17 @@ All ran on one 32-core machine with a load average of 40 to 110. Seeds 6001 to 6
 | 6101, deposits | Restores and rollbacks of the origin, and faults of its witnesses | 2,021, each repeated after every later loss | 14 | |
 
 The gateway was killed 98 times in those runs, and made 127,157 deliveries.
+
+| Seeds, with the fixes | Faults | Calls | Fault count | Finds |
+| --- | --- | --- | --- | --- |
+| 6201 to 6206 | One run of each kind | 112,010 | 86 | None. Two runs each needed one more exemption in the checker. |
+| 6211, 6212 | Restores and rollbacks, four at once | 25,775 | 31 | The documented loss below |
+
+### A whole path loses its data
+
+In seed 6211, all four carriers of one route lost their last seconds within 1.3 s. The reservations that they had confirmed in that time were gone, and the retries were new requests, one of which was refused.
+That is the first row of [What no neighbour knows](../../docs/carrier/recovery.md#what-no-neighbour-knows). The run had 275 reports. Each reservation whose outcome or ledger row changed was traced to this, or to an unanswered
+request whose commit had reached only domains that lost it. The remaining reports were not traced one by one.
 
 ## Finds
 
@@ -108,4 +119,6 @@ All other reports were errors of the checker, and the manual describes the behav
 | The `allocated` events always fit the link | Repeats them after a recovery in order only for each reservation. The two excesses were of reservations that were already released. |
 | `reconcile` agrees after every return | Shows a request with 410 that only one side had committed |
 | Every confirmed revision has its event | Loses that of a revision without an answer at a restore, if the feed changes before the retry |
+| Every domain credits a release | Waits with a credit of 0 beyond a dead carrier, if the reservation had ended |
+| A request that was listed as pending stays listed | Loses an undecided request in a restore |
 | A replacement keeps the old price, and is allocated before the old one is freed | Does neither at a carrier that has already terminated the old one in a write-off |
