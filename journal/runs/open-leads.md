@@ -17,14 +17,13 @@ Model testers saw these once or read them in the code. "Tried" means a throwaway
 | Checks | `history_check.py` of the original reproductions reported a few violations of B2, S14, M13, F20 and D5 around rollbacks and write-offs, which were not traced. Several of its other rules are outdated. |
 | Guards | A neighbour can add stored refusals [without a bound](../decisions/lying-neighbour.md). |
 | Guards | When a leader at its connection limit evicts one idle forwarding connection, the follower closes its other idle ones, and may get no slot back. |
-| Guards | Reads of a group without members bypass `LargeLoadQueue`, since `GroupHandler.answerStored` prefetches only its members' feeds. The simulation shows that, but no stall showed on real processes: during 3,000 such reads, with two feeds of 511 reservations, another customer's slowest setup took 0.42 s, without an election (one run). Prefetching the feeds of `changes` too should close it. |
 | Feeds | A fuzzer twice saw a `replaces` change the interval unexpectedly. `FeedIntentModelTest` now checks the interval after each call, but those two cases were not traced. |
 
 ## Real
 
 | Lead | Result | Test |
 | --- | --- | --- |
-| A primary that is released and bought again loses its `path` | Open as feed-63. `FeedEditor` keeps the constraints only after a termination. Dropping that condition is not enough: `test_backups_of_a_released_primary_move_and_stay_diverse` lets later backups take any route, and a kept path could then refuse the revision. That change was not tried. | `RevisionTermsTest.expectedFailureReleasedPrimaryIsBoughtAgainOffItsFixedPath` |
+| A primary that is released and bought again loses its `path` | Kept as intended, and now in the manual. The customer has released the request that carried the `path`, perhaps because of that path, and the feed's document no longer shows one. `FeedEditor` keeps the constraints only after a termination. Keeping them here too was not tried: later backups may take that route, so a revision that `4c695a28` accepts would be refused (`test_backups_of_a_released_primary_move_and_stay_diverse`). | `RevisionTermsTest.customerWhoReleasesThePrimaryGivesUpItsFixedPath` |
 | The kept `path` of a terminated primary is not shown | Fixed: the feed's document has it. | `test_feed_shows_the_fixed_path_of_its_terminated_primary` |
 | An interrupted `token revoke` leaves the token in `cluster.json` | Fixed, also for `remove-site`. The repetition got 404 before it updated the file. It now updates it and still fails, since success would [hide a mistyped ID](../bugs/operator/operator-7-repeated-removal.md). | `test_repetition_of_an_interrupted_removal_updates_the_manifest` |
 | Repeating a finished `retire-ca` advises `activate-ca` | Fixed: it says that no replacement is in progress. | `test_outdated_copy_of_the_directory_publishes_no_retired_authority` |
@@ -32,6 +31,7 @@ Model testers saw these once or read them in the code. "Tried" means a throwaway
 | Repeat in a second tab races with the first tab's quote, which reports "Nothing was bought" | Fixed: after a failed quote the console looks for the group, and returns its outcome. A repetition that arrives after that lookup can still succeed. | `InterruptedPurchaseScenarios.confirmsAPurchaseThatAnotherTabHasRepeatedBeforeItsQuote` |
 | An old copy of a carrier's directory publishes a retired CA; a single node's advice to delete the progress file does not work | [Fixed](outside-test-of-federation-and-season.md) | |
 | No alert covers an isolated follower | Fixed: `BwbrokerNodeIsolated` | |
+| Reads of a group without members bypass `LargeLoadQueue` | Fixed: `GroupHandler.answerStored` prefetches the changed feeds too. | |
 
 ## Fixed by other changes
 

@@ -5,6 +5,6 @@
 **Cause.** Only the leg's reservations had those fields, and the feed drops a released one.
 
 **Fix.** The termination of the primary's last reservation stores them in `Feed.primary_constraints`, until the next primary joins. The feed's document
-and its deposit have that `path` in between. A release by the customer [still loses it](../../runs/open-leads.md#real).
+and its deposit have that `path` in between. A release by the customer [gives it up](../../runs/open-leads.md#real).
 
 **Test.** `RevisionTermsTest.primaryThatIsBoughtAgainKeepsItsConstraints`.

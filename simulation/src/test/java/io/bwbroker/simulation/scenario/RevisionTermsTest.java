@@ -44,9 +44,8 @@ class RevisionTermsTest {
         feeds.revise(FeedRevision.newBuilder().setStartS(START_S + 1_800));
     }
 
-    /** See feed-63 in docs/known-issues.md. */
     @Test
-    void expectedFailureReleasedPrimaryIsBoughtAgainOffItsFixedPath() {
+    void customerWhoReleasesThePrimaryGivesUpItsFixedPath() {
         feeds.setRateFactor("c", 2);
         feeds.reserve("feed", createRequest().setPath(DepositScenario.createPath("c")));
         feeds.reserve("spare", createRequest().setDiverseFrom("feed").setPath(DepositScenario.createPath("a")));
