@@ -24,6 +24,7 @@ The statement's total equalled that of the command. The signatures were checked 
 | --- | --- |
 | After one request with a tight delay limit, plain requests kept the most expensive route. | [Fixed](../decisions/route-prices.md#what-failed) |
 | After an extension, an empty revision no longer separated legs in a shared risk group. | [Fixed](../decisions/route-options.md#a-risk-group-that-is-declared-later) |
+| On a second network, 1 of 424 changes was a false refusal: a new destination for a feed with a backup. The primary avoided the backup's old route, found no pair without it, and took a route that left no backup. | Fixed: it spares only a route that the backup can keep. |
 | A query of 20 KB made the gateway mark every origin as down for 2 to 4 s, because no node answered it. | Fixed: 414 |
 | The gateway dropped `;b` from `/v1/reservations/a;b`, and acted on `a`. | Fixed: 400 |
 | The Java client read a gateway's event cursor as 0, and repeated the first page forever. | It now throws. |

@@ -13,11 +13,14 @@ import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.Link;
 import io.bwbroker.proto.LinkUpdate;
 import io.bwbroker.proto.NameList;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.RouteOptions;
 import io.bwbroker.simulation.check.ClientCall;
+import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,6 +138,31 @@ class RiskGroupTest {
 
         assertThat(listCarriers(feeds, true)).containsExactly("b", "b");
         assertThat(feeds.getHealth()).isEqualTo(Feed.Health.OK);
+    }
+
+    /** The only diverse pair to y crosses a and b. The cheapest carrier, c, shares a risk group with each. */
+    @Test
+    void newDestinationGetsAPairThatCrossesTheFormerCarrierOfTheBackup() {
+        FeedScenario moving = new FeedScenario(3, true, spec -> {
+            spec.addDomain("y", 1);
+            for (String id : List.of("a", "b", "c")) {
+                Link.Builder link = Link.newBuilder().setId(id + "y").setA(id).setB("y");
+                link.addAllRiskGroups(id.equals("c") ? List.of("duct-a", "duct-b") : List.of("duct-" + id));
+                spec.addLink(link.build(), id, Scenario.CAPACITY_MBPS);
+            }
+        });
+        moving.setRateFactor("a", 3);
+        moving.setRateFactor("b", 2);
+        moving.reserve(
+                "feed",
+                createRequest().setRouteOptions(RouteOptions.newBuilder().setOptimize(RouteOptions.Objective.PRICE)));
+        moving.revise(FeedRevision.newBuilder().setBackup(true));
+        assertThat(listCarriers(moving, true)).containsExactly("bz");
+
+        moving.revise(FeedRevision.newBuilder().setDestination(FederationSpec.getDestination("y")));
+
+        assertThat(listCarriers(moving, false)).containsExactly("by");
+        assertThat(listCarriers(moving, true)).containsExactly("ay");
     }
 
     private void setGroups(String linkId, String... groups) {

@@ -1,5 +1,7 @@
 package io.bwbroker.core.origin.requests;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Requests;
@@ -164,14 +166,19 @@ public final class Diversity {
         return listPresentRoutes(member, Stream.concat(members.stream(), unchanged), true);
     }
 
-    /** Returns the booked routes on which {@code candidates} has a backup of {@code primary} with the given result of {@link #mayShareRoute}. */
+    /**
+     * Returns the booked routes on which {@code candidates} has a backup of {@code primary} with the given result of {@link #mayShareRoute}.
+     * A backup to a site of another domain cannot keep its route, so that is omitted.
+     */
     private List<Route> listPresentRoutes(Reservation primary, Stream<Reservation> candidates, boolean mayShare) {
-        Set<List<String>> paths = candidates
+        SetMultimap<List<String>, String> destinationsByPath = HashMultimap.create();
+        candidates
                 .filter(backup -> isBackupOf(backup, primary) && mayShareRoute(primary, backup) == mayShare)
-                .map(backup -> List.copyOf(backup.getPathList()))
-                .collect(Collectors.toSet());
+                .forEach(backup -> destinationsByPath.put(List.copyOf(backup.getPathList()), backup.getDestination()));
         return getBookedByRoute(primary).keySet().stream()
-                .filter(route -> paths.contains(route.links()))
+                .filter(route -> destinationsByPath.get(route.links()).stream()
+                        .map(feeds.getTopology()::findSiteDomain)
+                        .anyMatch(route.domains().getLast()::equals))
                 .toList();
     }
 
