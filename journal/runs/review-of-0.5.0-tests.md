@@ -139,3 +139,38 @@ Another model, which wrote none of them, read the changes of the existing tests 
 | `model/origin.pml` | The leader may confirm before its decision is durable, and the answer waits instead. Every former behaviour remains, and no assertion has changed. |
 | The mutation `witness-inherited-abort-without-tombstone` | **Weaker.** Since witness-15 its former test passes without the tombstone, with all of its assertions. The new one asserts only that the tombstone exists, and shows no promise that fails without it. |
 | `HistoryStateMachine` pads with random bytes | As strict. The simulated replication therefore has no compressed entry; only nodes under load have those in a failover. |
+
+## From `b0a82a45` to the release
+
+Another model reviewer that wrote none of the changes read every change of an existing test, checker and benchmark script, and the new tests that use real threads or processes. Of the new simulations it read a part.
+No mutation, Spin model, audit rule, fault scenario or CI stage has changed.
+
+### They accept more
+
+| Check | What it accepts now | Verdict |
+| --- | --- | --- |
+| `RandomWorkload.checkRetryIsFinal` | A request that was never recorded may be pending for one call. | **Weaker**, after seed 3629 failed. The manual allows a 202 after 5 s. A recorded request must still be final at once, and an error still fails. |
+| `ReachabilityModel` | The second of silence that excuses a pending release also counts from the first `RELEASE`. | **Weaker**, after [seed 1159](../decisions/waiting-releases.md#two-random-seeds) failed. The manual lets the old reservation stay `releasing` on an unreachable path, and the exemption still needs an injected fault there. |
+| `CreditTest.revisionThatIsContinuedAfterTheEndOfAPartAddsNoCostForIt` | A cost of 4 micros after 10 s and 100 s of downtime, where it required 0. | It follows a change of the product: the revision keeps its time for 4 minutes. New cases require the same cost without downtime, and 0 after 250 s. |
+| `test_upgrade` | The directory may have a site that its owner had recorded and this domain had not. | Justified, since descriptors spread. Every recorded site must remain, and any other new one fails. It does not require the site to arrive. |
+| `acceptance/gateway.py` | Gateways start with `--warm-up=0`. | No assertion is gone, but no test of the gate starts the default of 10 s. `test_warm_up_books_nothing` runs the same code for up to 5 s. |
+| `RevisionTermsTest`, feed-63 | The same assertion, no longer named an expected failure. | The behaviour is unchanged. It was [declared intended](open-leads.md#real) and documented, not fixed. |
+
+### As strict, or stricter
+
+| Tests | Verdict |
+| --- | --- |
+| `SlowPathTest` | A helper has moved unchanged, and two tests are new. |
+| `CarrierIT` | It reads the authenticated metrics, and waits up to 2 minutes for the first scan of feeds. Every metric of an alert must still exist. |
+| `bench-overload` | Stricter. The best of four closed loops raises both the load and the base of its 80%. |
+| `bench-kickoff`, `bench-sites`, `bench-whistle` | The same criteria. Only the new `KILL_LEADERS=1` allows elections, and requires exactly three. |
+| `DomainModel`, `CheckedClient`, `LinkRuleTest`, `OldDiskTest`, `rolling_upgrade`, `RouteMemoryTest`, `ListingTest` | Stricter. They check descriptors' rows, the count of attempts, the advice, a route by price, and more cases. |
+| `SignalNetwork`, `SimulatedGroup`, `SimulatedNetwork`, `RandomRollbackTest` | Equal for the former workloads. The protocol's checkers do not see the new queries of traces, as they do not see markers. |
+| `known-bugs/core/backup_secret_survives_rotation.py` | Fixed. `test_secret_rotation` succeeds it. |
+
+### New tests
+
+`Http2Test.shedsBacklogOfTheStateThreadExceptReleases` required a 429 for the last of ten calls, which gets 200 if it begins a time slice. In 200 runs on a loaded machine a slice began
+in the middle three times, though never at the last call. It now reads all ten statuses, and passed each run.
+
+`test_members`, `test_metrics`, `test_traces`, `test_secret_rotation` and the gateway's `RoutingTest` passed twice on JVM nodes, on 32 cores with a load average of 38 to 51.
