@@ -27,6 +27,19 @@ The watchdog stops with the rest of the process. The first run of stop-5's scrip
 At the limit on live reservations, the serial collector's full collections took 250 to 430 ms, and the last heartbeat may be 180 ms old. So `HeapTrimmer` starts them itself at 80% of the heap, after a heartbeat
 that stretches the timeouts. With a check every 2 s, three of a leader's last six collections still came unannounced, so a filling heap is checked four times a second.
 
+## Young collections
+
+`scripts/bench-overload 2 30 all` on the native image had two elections in each of three runs (`cf57fd2a`, `ddb3af2c`, `20c7787c`). In the third they were at the origins `d43` and `d37`, and no node logged a handover or a lost machine.
+A fourth run of 22 s logged the collections and had no election, so **the cause is inferred**. The busy origins' young collections, of an eden of 300 MiB, took about 120 ms every 2 s, and single ones up to 390 ms.
+Such pauses leave a lag below 200 ms, which does not stretch the timeouts, and the watchdog stops with the process.
+
+| Option | Result |
+| --- | --- |
+| A factor of `1 + lag / 200 ms` on the timeouts instead of `max(1, lag / 200 ms)` | Tried in the simulation, where today's rule lost the leader in 5 of 6 phases of a pause of 480 ms that followed five of 120 ms. It failed 7 existing cases: a failover after starvation took 659 and 688 ms against a limit of 650, and a throttled leader was replaced twice. Not kept. |
+| `HeapTrimmer` announces a pause while a large eden fills | Not built. It would delay the replacement of a paused leader to 2.5 s on such a node. |
+
+**These elections remain.** `bwbroker node` uses G1 with a pause goal of 20 ms, and was not measured under this load.
+
 ## Slow syncs
 
 Of the next four runs of stop-5's script, three had no election. In the fourth the leader handed over because its syncs took 100 ms, which was the time for which it was paused.
