@@ -35,7 +35,7 @@ Such pauses leave a lag below 200 ms, which does not stretch the timeouts, and t
 
 | Option | Result |
 | --- | --- |
-| A factor of `1 + lag / 200 ms` on the timeouts instead of `max(1, lag / 200 ms)` | Tried in the simulation, where today's rule lost the leader in 5 of 6 phases of a pause of 480 ms that followed five of 120 ms. It failed 7 existing cases: a failover after starvation took 659 and 688 ms against a limit of 650, and a throttled leader was replaced twice. Not kept. |
+| A factor of `1 + lag / 200 ms` on the timeouts instead of `max(1, lag / 200 ms)` | Tried in the simulation, where today's rule lost the leader in 5 of 6 phases of a pause of 480 ms that followed five of 120 ms. The new rule still lost it in 3, and failed 4 existing cases: a failover after starvation took, for example, 688 ms against a limit of 650, and a throttled leader was replaced twice. Not kept. |
 | `HeapTrimmer` announces a pause while a large eden fills | Not built. It would delay the replacement of a paused leader to 2.5 s on such a node. |
 
 **These elections remain.** `bwbroker node` uses G1 with a pause goal of 20 ms, and was not measured under this load.
