@@ -122,3 +122,41 @@ All other reports were errors of the checker, and the manual describes the behav
 | Every domain credits a release | Waits with a credit of 0 beyond a dead carrier, if the reservation had ended |
 | A request that was listed as pending stays listed | Loses an undecided request in a restore |
 | A replacement keeps the old price, and is allocated before the old one is freed | Does neither at a carrier that has already terminated the old one in a write-off |
+
+## The final code
+
+Another model, which also wrote none of the product, repeated the check on the native image of `20c7787c`, with new seeds and an unchanged checker. Four federations ran at once, on 24 cores. No seed was repeated.
+
+| Seeds | Faults | Calls | Fault count | Reports |
+| --- | --- | --- | --- | --- |
+| 972580 to 972585 | One run of each kind, of 80 s | 152,304 | 109 | 1 |
+| 7101 to 7106 | The same | 148,763 | 116 | 3 |
+| 7201, deposits | Four restores and rollbacks of the origin, and faults of its leader and witnesses | 2,575, each repeated after every later loss | 19 | 0 |
+
+The gateway was killed 31 times, and made 58,660 deliveries. No report breaks one of the five promises as the manual states them. One is a fault of the product.
+
+| Seed | Report | Verdict |
+| --- | --- | --- |
+| 7103 | A new backup was refused with `no_route`, although a diverse pair existed. | **A fault, not fixed:** [a wrong reason](#a-backup-gets-no_route-beside-a-stopped-carrier). |
+| 7106, twice for one request | Beyond the dead carrier, a request with 410 was credited 3,892,510 of 3,900,010 micros. | A gap of the checker. That carrier had committed, and kept the 9 s until its own write-off. The customer was credited in full. Such carriers ["credit by their own time"](../../docs/carrier/disruptions.md#presumed-credits-and-adjustments). |
+| 972584 | A feed was still `impaired` after a revision. | A gap of the checker. An outage was in force, and the reroute was refused for its price. The checker looks for outages in the final listing, but one that was withdrawn before the start ["may leave the list"](../../docs/carrier/disruptions.md#outages). |
+
+### A backup gets `no_route` beside a stopped carrier
+
+The feed's primary left no diverse route, so [it had to move](../decisions/backup-moves-primary.md), and the only diverse pair crossed a carrier that was down. The refusal is right, and nothing was booked or charged.
+But its reason should be `unreachable`: `no_route` does not tell the customer that a new revision can succeed once that carrier is back.
+
+The simulation reproduces it: stop the domain `t` in `FeedBackupTest.createTrap(false)`, and add a backup. `RouteSearch` finds no reachable pair and falls back to a single route, so the pair's quote keeps the old primary, and its backup has `no_route`.
+With `r` stopped instead, that quote times out, the move is tried, and the reason is `unreachable`.
+
+The first guess was that `PlanSelector` takes a transient refusal of that quote for a lasting one. Changing that did not help, since the quote has no such refusal. A fix must pass the unreachable pair from the search to the refusal.
+
+### Limits of the check
+
+The table of promises covers all five. Two things are missing from [Not covered](#not-covered): no fault drops unsynced writes as a power loss does, and `optimize: hops` is checked for the fewest domains, but not for the price among them.
+
+The checker's exemptions were compared with the manual. These four do not follow from it:
+
+- The missing `impaired` event after a recovered release, and the `start` inside a segment, both under [Finds](#finds).
+- An event feed's `seq` also jumps when an operator resumes a restarted domain. That is intended, since the disks may have been rolled back, but the manual names only a recovery.
+- A link that was full or out within the last 3 s is left out of the comparison for every `optimize`. The manual has that only for `hops`, which avoids recent refusals.
