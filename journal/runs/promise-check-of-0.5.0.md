@@ -144,7 +144,7 @@ The gateway was killed 31 times, and made 58,660 deliveries. No report breaks on
 ### A backup gets `no_route` beside a stopped carrier
 
 The feed's primary left no diverse route, so [it had to move](../decisions/backup-moves-primary.md), and the only diverse pair crossed a carrier that was down. The refusal is right, and nothing was booked or charged.
-But its reason should be `unreachable`: `no_route` does not tell the customer that a new revision can succeed once that carrier is back.
+But its reason should be `unreachable` (feed-64): `no_route` does not tell the customer that a new revision can succeed once that carrier is back.
 
 The simulation reproduces it: stop the domain `t` in `FeedBackupTest.createTrap(false)`, and add a backup. `RouteSearch` finds no reachable pair and falls back to a single route, so the pair's quote keeps the old primary, and its backup has `no_route`.
 With `r` stopped instead, that quote times out, the move is tried, and the reason is `unreachable`.

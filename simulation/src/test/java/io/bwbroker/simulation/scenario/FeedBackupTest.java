@@ -14,6 +14,7 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,6 +84,31 @@ class FeedBackupTest {
                 .extracting(member -> member.getRefusal().getReason())
                 .containsExactly(Refusal.Reason.NO_ROUTE);
         assertThat(feeds.listLive(false)).extracting(Reservation::getRequestId).containsExactly("feed");
+    }
+
+    @Test
+    void backupIsRefusedAsUnreachableIfTheMovedPrimaryCrossesAStoppedCarrier() {
+        assertThat(listBackupRefusalsWithout("r"))
+                .contains(Refusal.Reason.UNREACHABLE)
+                .doesNotContain(Refusal.Reason.NO_ROUTE);
+    }
+
+    /** The known issue feed-64. The reason should be UNREACHABLE. */
+    @Test
+    void expectedFailureBackupHasNoRouteIfTheOnlyPairCrossesAStoppedCarrier() {
+        assertThat(listBackupRefusalsWithout("t")).contains(Refusal.Reason.NO_ROUTE);
+    }
+
+    private List<Refusal.Reason> listBackupRefusalsWithout(String stoppedDomainId) {
+        FeedScenario feeds = createTrap(false);
+        feeds.reserve("feed", createRequest());
+        IntStream.range(0, 3).forEach(feeds.scenario.federation.getDomain(stoppedDomainId)::crash);
+        feeds.scenario.runForMs(2_000);
+
+        List<Reservation> members = feeds.tryRevision(ADD_BACKUP.toBuilder()).getReservationsList();
+
+        assertThat(feeds.listLive(false)).extracting(Reservation::getRequestId).containsExactly("feed");
+        return members.stream().map(member -> member.getRefusal().getReason()).toList();
     }
 
     @Test
