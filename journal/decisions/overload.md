@@ -93,3 +93,6 @@ Its 230,227 calls got 1.6 million 429s and 65,587 503s, whose cause was not prob
 
 **So does twice the capacity on those cores.** One run of `bench-overload 2 30 all medium` had 67% of 1,225 calls/s, and was otherwise clean. Its closed loops ranged from 1,067 to 1,225 calls/s, and it had 196,896 resends.
 The second customer resent 98 of 317 calls although none took over 2.2 s. That points to the clients' silence timeout of 300 ms, after which they repeat every open call, and not to their response timeout.
+
+At `20c7787c`, one run of `bench-overload 10 30 all medium` on 3 cores had **55%** of 894 calls/s. All 268,097 calls were answered, the last after 545 s, without a refusal or an election. They were resent 2.9 million times.
+Other work shared the machine. An earlier run at `cf57fd2a` had ended by its timeout with one open call, which fits this tail, but that was not traced.
