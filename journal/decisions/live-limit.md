@@ -21,7 +21,7 @@ attempt would give each extension a context, which takes it off the flat records
 ## Does the limit fit the heap?
 
 A hub had once collapsed at 1.5 times the capacity with 1.15 million live reservations and 962 MB of 1 GiB in use, so we expected the limit of one reservation for each 384 bytes to be too high. It is not.
-With distinct times and two owned links, the worst case, the heap held 183 bytes for each after a full collection, and all three runtimes served a kickoff at 95% of the limit (`docs/reference/performance.md`).
+With distinct times and two owned links, the worst case, the heap held 183 bytes for each after a full collection, and all three runtimes served a kickoff at 95% of the limit (`git show 20c7787c:docs/reference/performance.md`).
 The rest of that heap was probably garbage: the image collects its old generation only when it is nearly full, and shrinks its young generation until then. [busy-leader.md](busy-leader.md#full-collections) has the change.
 
 ## The refusals at ten times the capacity
