@@ -86,3 +86,6 @@ origin, may need it for a credit. Withdrawing it instead would have reused more 
 ## Risk groups
 
 The outage of a group is one ordinary outage for each link, appended in one entry. Notices, calendars, credits, deposits and followers of the previous release therefore need no change.
+
+[At full size](../runs/final-figures-of-0.5.0.md#cable-cut), these changes halved the time of the last feed, to 90 s, but the slowest setup still took 36 s (load-8).
+In both full runs the delayed setups ended near the last notice of a future feed, 43 to 46 s after the cut. So they may wait behind the notices. That was not traced.
